@@ -108,7 +108,6 @@ def main() -> int:
 
         figures = cluster.run_job(options.rate, options.warmup, options.before + options.after, story)
         logs = "".join((cluster.dir / f"{keeper}.log").read_text() for keeper in cluster.keepers)
-        print(*(line for line in logs.splitlines() if "paused for" in line and "index" not in line), sep="\n")
         figures["keepers_benched"] = logs.count("leaves its shards")
     print(json.dumps(figures))
     return 1 if figures["failed"] else 0

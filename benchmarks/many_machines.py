@@ -67,7 +67,7 @@ def describe(folder: Path, run: str, with_series: bool) -> Json:
     )
     row["seconds_in_common"] = len(seconds)
     row["millions_a_second"] = round(sum(result["ops_per_second"] for result in results) / 1e6, 3)
-    for name in ("wrong", "lost", "failed", "errors", "unknown", "busy"):
+    for name in ("wrong", "lost", "failed", "unknown", "busy"):
         row[name] = sum(result[name] for result in results)
     # Each pair is the median machine's figure and the highest.
     row["p50_ms"] = median_and_most([result["p50_us"] / 1000 for result in results])

@@ -38,16 +38,10 @@ Two more flaws could split a trade. A seed showed that a decision listed a key w
 which the model had assumed impossible. Entries now carry their epoch, and the model has rehashes. Its seed 5565 then showed such a frame taking a published one's place.
 
 Of the next 108,000 seeds, with 3.2 million cuts, one failed. With 306 deletes on three keys, the search over their lives reached its limit, and had not ended after 20 s without one. The model gives the search no times to go by, as real guards do.
-An insert that named its key's last life would make the search needless, but a client that finds a key absent knows nothing of that life.
-
-The fault was in how the search went back: one guess at a time, although a wrong guess shows only after many others that have nothing to do with it. It now returns to the last guess that is to blame, and remembers each set of lives that cannot be dropped together (`archive/cut_search.cpp`).
-That seed, 18763, takes 18 ms, 300,000 seeds pass, and the limit is gone. The search is complete, which a test compares with trying every set of lives, but nothing bounds its time. If the files hold no whole cut at all, the restore tries the other copy, and then refuses and names the keys.
+An insert that named its key's last life would make the search needless.
 
 ## The price
 
 - A sync in a shard with transactions takes four or five passes, and waits while any shard is out.
 - A restore keeps each transaction whole, but not what it has only read.
 - If one shard loses its index and the others go on, an unsynced transaction of its last milliseconds can be left in part. Only syncs inside transactions would prevent that.
-  The refill therefore looks for a commit or a finish whose other half is in no file, and refuses with the keys (`archive/refill.cpp`). Cutting the lost shards back to a line would mend the transactions among them, but tear more of those with the survivors.
-  At first a survivor's files counted as a witness if they outlasted the lost shard's by a second, or showed no transaction. Neither proves anything, since both streams can end before the loss. The time of the acceptance cannot replace that, because an idle shard writes no batch.
-  So they count only while the survivor's view lists the stream (`ALostTradeIsInNoFileOfTheArchive`). Two gaps remain: an old copy of a listed stream, and a survivor that has lost keys too when no file shows a transaction. Refusing the latter would ask for `--allow-torn` after most losses in clusters without transactions. Reading the survivors' `last_batch` and `guarded` words would close the first and narrow the second.

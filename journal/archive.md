@@ -95,27 +95,6 @@ That is 54% and then 40% more, **and still misses the target of 25%**. A sync's 
 
 A restore of 1.5 million keys of 1,200 bytes with four threads took 5.4 to 13.9 s in six runs, which is 110,000 to 280,000 keys a second. **The target is 2 million.** It has not been profiled, and nothing says that it would scale so far.
 
-## A look at the three misses
-
-These are on 8 cleared cores of a busy machine, with eight servers at 6+1, over plain loopback and with no link-time optimization. Old and new ran in turns, from f43d9c0c.
-
-**A restore** of a million keys of 1,200 bytes with four threads takes 2.2 to 3.6 s, which is 280,000 to 450,000 keys a second. A key costs 7 us in the restore, 3 in a keeper and 3 to 4 in the servers, so 32 cores that were all busy would do about 2.4 million.
-No thread is busy, though, and none waits long: the time goes in round trips. The target needs a path on which keepers pack stripes straight from the files, and which passes by the logs.
-
-| change | gain |
-|---|---|
-| A flat set of the seen keys | The check went from 0.20, 0.18 and 0.21 s to 0.11, 0.10 and 0.09. |
-| An insert checks an unchanged slot once | With the above, user time went from 4.8, 5.0 and 5.0 s to 4.5, 4.8 and 4.7, so by itself it gains nothing that shows, and was reverted. The whole took 2.6 to 2.9 s with either. |
-| Eight threads on 16 cores | 2.6 s, and 2.0 with eight shards on four homes. |
-| Indexes that are sized beforehand, or larger logs | None, in single runs. |
-
-**A put and its sync**, beside the main job once its keys are loaded, take 14 to 15 ms, with a p99 of 32 to 52 in twelve runs on 8 cores, and of 21 in one on 16. The disk's own p99 was 2 to 8 ms.
-The longest waits, of about 120 ms, were first put down to the removal of old files. In the run that was traced they were the pauses in which the logs doubled, which puts meet too.
-Closing a removed file of 500 MB does take 107 ms, for which every shard waited, so a thread now does that.
-
-**Archiving every key** added 35% in one run of `benchmarks/archive.py`: 2.7 CPU-seconds in the keepers, 1.8 in the archivers and 1.8 elsewhere, on 18.1. Nearly half of the keepers' time is in the kernel, and 87% of the archivers'.
-Sending batches with no copy, from payloads that are sized beforehand, left the keepers at 3.1, 3.3 and 2.8 CPU-seconds against 3.0, 3.0 and 2.9, and was reverted.
-
 ## What is left
 
 | piece | what |

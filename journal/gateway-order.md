@@ -118,51 +118,3 @@ old record, and those behind it would already be visible. A failover could also 
 **A wrong guess.** I expected groups to abort on the intents that earlier ones had yet to finish. No group in these runs met a conflict. A group takes 12 steps: five for the anchor's intent, five for the other intents and two for the
 commit. An unordered put takes about five. A key costs the gateway 7.8 us against 3.9, and the home and the standby 3.5 against 1.3. With two writes for each key, half the unordered rate is the ceiling, and the gateway is at four fifths of that.
 A private anchor key with a known version would save the first five steps, but scans and `DBSIZE` would have to hide it, and the previous group's finishing already fills those steps. It was not built.
-
-## Runs of pipelined commands
-
-**Problem.** A pipeline of 1,000 `SET`s took 280 ms, against 6 on Valkey. Commands that take effect at one instant are in order too, so up to 128 that have arrived together now share a transaction.
-
-All figures are from eight cores of a busy machine, with six servers at 4+1, encryption, four gateway threads and 100-byte values, beside Valkey from conda-forge. They are medians in milliseconds, one for each run.
-
-| 1,000 pipelined commands | Valkey | before | runs | `--unordered` |
-|---|---|---|---|---|
-| `SET`s of new keys, through redis-py | 6.5, 6.1, 5.4 | 596, 1,296, 387 | 37, 81, 30 | 18, 19, 12 |
-| The same by `benchmarks/gateway_commands.py` | 1.4, 1.5 | 337 | 21, 29 | |
-| `SET`s of present keys | 1.3, 1.4 | 174 | 16, 20 | |
-| `HSET`s of different keys | 1.6, 1.6 | 292 | 22, 27 | |
-| 100 `MGET`s of ten keys | 0.8, 0.9 | 36 | 5, 7 | |
-
-**The goal of being level is missed, by five times and more.** Even unordered puts take two to three times as long as Valkey, and a transaction reads each key and writes it twice. In a profile the gateway's own code had 8% of the samples,
-the client 41% and the kernel 36%. Blind steps would save the read, but only a read bounds the old values that intents carry. Overlapping two runs would need a way to order their commits.
-
-**Contention.** With 50 connections and pipelines of 64, single runs gave these thousands of `SET`s a second.
-
-| keys | Valkey | before | runs |
-|---|---|---|---|
-| 500,000 | 735 | 63 | 150 |
-| 1,000 | 897 | 110 | 85 |
-| 10 | 913 | 93 | 102 |
-
-Runs that share keys take turns, so a thread whose run was slower than its lone writes makes none for twenty times as long. The first round still pays: on 1,000 keys the p99 rose from 3 to 109 ms.
-`a3dc86a` merged the runs of all connections in one queue, which did better there. It was not ported, because it predates the guard against resends.
-
-**A wrong guess.** I took a run to be as safe as one long command. `HiddenClose.AnOldValueDoesNotReplaceANewerOne` showed otherwise: one stalled key held up a run, its client gave up and wrote another of the keys anew, and the run then
-put the old value back. A run whose keys have not been read within 100 ms is now taken apart, and the guard is asked before each of its commands.
-
-**The worst gap among the new commands** was a pipeline on one large hash, which was fetched and decoded for each command. With 100,000 fields, 100 `HGET`s took 226 to 274 ms, and the benchmark never got to the end of 100 `HINCRBY`s, each of which held its own copies.
-Consecutive commands on one hash or set now share a get or an update, and took 1.7 and 7.7 ms, against Valkey's 0.2 and 0.3. These gaps remain:
-
-| command | Valkey | gateway |
-|---|---|---|
-| `MSET` of 2 keys; of 128 | 0.18; 0.24 | 1.0; 1.9 |
-| `MGET` of 2 keys; of 128 | 0.09; 0.18 | 0.30; 0.70 |
-| `HSET` among 10 fields; 1,000; 100,000 | 0.10; 0.11; 0.18 | 0.34; 0.44; 4.2 |
-| `HGET` among as many | 0.09; 0.08; 0.15 | 0.17; 0.19; 1.5 |
-| `HGETALL` of 100,000 | 20 | 9 |
-| Two `RENAME`s of a set of 100,000 | 0.23 | 11 |
-
-## Why runs were taken out again
-
-`c698cd1a` has the code. A review by reading found three ways in which a stalled run of a client that had left could overwrite a newer acknowledged write. The first command of a split run skipped the guard.
-A run on one hash was never checked for lateness. And a key that was absent when the run read it could be set and deleted meanwhile with no conflict. Checking the client again between the intents and the commit might mend all three.

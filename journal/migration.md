@@ -40,13 +40,6 @@ have their own connections and their own share of the keys, and the indexes are 
 **Wrong guess.** That small pages would still be in Redis's cache when their values were read. A `GET` did fall from 1.9 to 1.4 µs, but the threads then waited for each other.
 What remains is Redis's own time, about 8 µs for each key, of which the search for keys that cannot be moved takes two fifths.
 
-## Its return as `tessera import`
-
-The way back is gone, and with it the interface that both stores shared. So is the first pass that looked for keys that cannot be moved, which took two fifths of Valkey's time. They are now named as the copy meets them, and stop only the cutover.
-The first copy into an empty cluster does not read the cluster. A single server whose replication id has changed ends the import, because one that has restarted empty would otherwise have the only copy deleted.
-With Valkey 9.1 and eight servers on 8 cores, single runs copied a thousand keys of 1,200 bytes in 0.24 s and a million in 6.3 s, and compared those in 4.8 s. At 73,000 `SET`s a second it stayed within 130 ms.
-A scan of that million took 1.2 s, and a delete of them by prefix 2.7 s.
-
 ## TLS
 
 Debian 12's hiredis is 0.14, which has no TLS. It still connects and parses replies, and the bytes go through an OpenSSL BIO, with or without a TLS layer on top.

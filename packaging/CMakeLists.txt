@@ -2,6 +2,13 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
+add_library(Tessera::tessera ALIAS tessera)
+target_link_options(tessera PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(tessera PROPERTIES
+  VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR}
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+  INTERFACE_INCLUDE_DIRECTORIES $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 set_target_properties(tessera_program tessera-lab PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL_LIBDIR})
 
 # The client library and its bindings make a package of their own, for the machines of game servers.
@@ -27,9 +34,9 @@ install(TARGETS tessera_program tessera-memd tessera-lab)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/tessera)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tessera)
-install(FILES alerts.yml dashboard.json Dockerfile kubernetes.yaml DESTINATION share/doc/tessera/packaging)
+install(FILES alerts.yml DESTINATION share/doc/tessera/packaging)
 # The manual links to these too.
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/benchmarks ${PROJECT_SOURCE_DIR}/include
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/benchmarks ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal
   DESTINATION share/doc/tessera USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

@@ -8,7 +8,7 @@ from pathlib import Path
 _LIBRARY = "libtessera.so.0"
 
 GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN, MARK, SYNC = range(9)
-TRANSACTION, LEASE, COUNTER_ADD, COUNTER_GET, COUNTER_DELETE, DELETE_PREFIX = range(9, 15)
+TRANSACTION, LEASE, COUNTER_ADD, COUNTER_GET, COUNTER_DELETE = range(9, 14)
 READS = (GET, SCAN, COUNTER_GET)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
@@ -141,11 +141,7 @@ def library() -> ctypes.CDLL:
     # An installed package is in PREFIX/lib/python3/dist-packages, and the loader may not search PREFIX/lib.
     beside = Path(__file__).resolve().parent.parent.parent.parent / _LIBRARY
     path = str(beside) if beside.parent.name == "lib" and beside.exists() else _LIBRARY
-    try:
-        loaded = ctypes.CDLL(path)
-    except OSError as problem:
-        advice = "install the Debian package libtessera, or put the library's folder in LD_LIBRARY_PATH"
-        raise OSError(f"tessera needs {_LIBRARY}, which pip does not bring: {advice} ({problem})") from None
+    loaded = ctypes.CDLL(path)
     # A submit never blocks. If it gave up the interpreter's lock, busy threads could delay each by many ms.
     setattr(loaded, "tessera_submit", ctypes.PyDLL(path).tessera_submit)
     setattr(loaded, "tessera_step_result", ctypes.PyDLL(path).tessera_step_result)

@@ -122,8 +122,6 @@ def test_batches_longer_than_the_limit_in_flight(client: Client) -> None:
     assert client.multi_get([*pairs, "batch:none"]) == [*pairs.values(), None]
     assert client.multi_get([]) == []
     assert {entry.key.decode(): entry.value for entry in client.scan("batch:", values=True)} == pairs
-    assert client.delete_prefix("batch:1") == 11_111
-    assert client.multi_get(["batch:1", "batch:2"]) == [None, b"2"]
 
 
 def test_a_request_id_applies_once(client: Client) -> None:

@@ -93,15 +93,13 @@ def test_asyncio_shares_messages_and_has_every_operation(config: Path) -> None:
             assert {
                 entry.key.decode(): entry.value async for entry in client.scan("async:", values=True)
             } == pairs
-            assert await client.delete_prefix("async:") == len(pairs)
             assert all(await asyncio.gather(*(client.update("async-tally", tally) for _ in range(100))))
             assert not await client.update("async-tally", lambda _: Action.KEEP)
             assert await client.get("async-tally") == b"|" * 100
 
     asyncio.run(main())
     operations = {name for name in dir(Client) if not name.startswith("_")}
-    assert operations <= set(dir(AsyncClient))
-    assert operations - set(dir(PolledClient)) == {"scan", "delete_prefix"}
+    assert operations <= set(dir(AsyncClient)) and operations - set(dir(PolledClient)) == {"scan"}
 
 
 def test_asyncio_goes_on_while_the_servers_are_silent(own_cluster: Path) -> None:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <memory_resource>
+#include <unordered_set>
 
 #include "format/guard.h"
 
@@ -11,35 +13,6 @@ namespace {
 [[noreturn]] void refuse(const std::string& file, uint64_t offset) {
   throw Refusal(file + " is damaged in the batch at byte " + std::to_string(offset));
 }
-
-// A set with open addressing, because a node for each key was most of the time that a check took.
-class SeenKeys {
- public:
-  void make_room(size_t more) {
-    if ((count_ + more) * 4 <= slots_.size() * 3) return;
-    const auto old = std::exchange(slots_, std::vector<Word>(std::bit_ceil((count_ + more) * 3 / 2)));
-    count_ = 0;
-    for (const Word hash : old) {
-      if (hash != Word{}) insert(hash);
-    }
-  }
-  void prefetch(Word hash) const { __builtin_prefetch(&slots_[hash.low & (slots_.size() - 1)]); }
-  // False if it had that one.
-  bool insert(Word hash) {
-    for (size_t at = hash.low;; ++at) {
-      Word& slot = slots_[at & (slots_.size() - 1)];
-      if (slot == hash) return false;
-      if (slot != Word{}) continue;
-      slot = hash;
-      ++count_;
-      return true;
-    }
-  }
-
- private:
-  std::vector<Word> slots_ = std::vector<Word>(64);
-  size_t count_ = 0;
-};
 
 }  // namespace
 
@@ -111,26 +84,22 @@ bool Contents::joins_a_history(const Entry& entry) {
 }
 
 void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
-  SeenKeys seen;
-  std::vector<Word> hashes;
+  using Spread = decltype([](const KeyHash& hash) noexcept { return hash.low; });
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_set<KeyHash, Spread> seen(&memory);
   std::vector<char> buffer;
   std::vector<Entry> entries;
   for (size_t batch = batches_.size(); batch-- > 0;) {
     const BatchHeader& header = batches_[batch].header;
     if (header.number > start) continue;
     read_all(batches_[batch], buffer, entries);
-    seen.make_room(entries.size());
-    hashes.clear();
-    for (const Entry& entry : entries) {
-      // No user knows this seed, so none can make two keys collide.
-      const KeyHash hash(entry.key, header.stream);
-      seen.prefetch(hashes.emplace_back(hash.low, hash.high | 1));
-    }
     std::vector<bool> kept;
     for (size_t i = entries.size(); i-- > 0;) {
       const Entry& entry = entries[i];
-      if (entry.overtaken || !seen.insert(hashes[i]) || joins_a_history(entry) ||
-          (entry.absent && entry.request_ids.empty()) || (wanted && !wanted(entry.key)))
+      // No user knows this seed, so none can make two keys collide.
+      if (entry.overtaken || !seen.insert(KeyHash(entry.key, header.stream)).second ||
+          joins_a_history(entry) || (entry.absent && entry.request_ids.empty()) ||
+          (wanted && !wanted(entry.key)))
         continue;
       kept.resize(entries.size());
       kept[i] = true;
@@ -139,17 +108,6 @@ void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
     if (kept.empty()) continue;
     bytes_ += buffer.size();
     kept_.push_back({batch, std::move(kept)});
-  }
-}
-
-void Contents::for_each_after(uint64_t pass,
-                              const std::function<void(const Entry&, const BatchHeader&)>& take) const {
-  std::vector<char> buffer;
-  std::vector<Entry> entries;
-  for (const Place& place : batches_) {
-    if (place.header.number <= pass) continue;
-    read_all(place, buffer, entries);
-    for (const Entry& entry : entries) take(entry, place.header);
   }
 }
 

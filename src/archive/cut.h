@@ -3,15 +3,12 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <set>
 #include <unordered_map>
 
 #include "archive/batch.h"
 
 namespace tessera::archiver {
-
-using KeyFilter = std::function<bool(Bytes key)>;
 
 // What the archive has of a key that is pending, or that has changed since a line's start.
 struct KeyHistory {
@@ -41,15 +38,11 @@ using Decided = std::set<Word, WordOrder>;  // The ids of transactions that have
 struct Cut {
   std::vector<Entry> entries;  // With no guards. They point into the histories.
   size_t dropped = 0;          // Versions up to the ceiling that it had to leave out.
-  // Keys of the transactions that it has only in part. A line of sound streams always has a cut with none.
-  std::set<Bytes> torn;
+  // It has found no cut that keeps all up to the floor. See `cut-search-gives-up` in the README.
+  bool is_torn = false;
 };
 
 // `decided` are further decisions, of anchors that are not among these keys or have dropped them.
 Cut find_cut(std::span<const Histories* const> shards, Decided decided = {});
-
-// The keys of the transactions that may be torn if every key keeps all of its history, although that of the
-// lost ones breaks off. The histories have no start, and end at their ceiling.
-std::set<Bytes> find_torn_by_loss(const Histories& histories, const KeyFilter& is_lost);
 
 }  // namespace tessera::archiver

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 #include <mutex>
 
-#include "archive/refill.h"
 #include "base/check.h"
 #include "format/guard.h"
 
@@ -18,11 +17,6 @@ struct Copy {
   Line line;
 };
 
-void admit_torn(Snapshot& snapshot, const Wish& wish, const std::string& what) {
-  if (!wish.allows_torn) throw Refusal(what + ", which only `tessera restore --allow-torn` accepts");
-  snapshot.warnings.push_back(what);
-}
-
 class Reading {
  public:
   Reading(uint64_t cluster_id, const Wish& wish, const ForEach& for_each)
@@ -36,12 +30,7 @@ class Reading {
       for_each_(result_.shards.size(),
                 [&](size_t i) { result_.shards[i] = choose(lead, lead.line.shards[i]); });
       if (!std::ranges::all_of(result_.shards, [](const auto& shard) { return shard.has_value(); })) continue;
-      if (!attempt(lead.at, [&] {
-            result_.cut_transactions(wish_.latest ? find_past_decisions() : Decided(), wish_);
-          }))
-        continue;
-      if (const auto tears = find_tears(result_, lead.line, wish_.views, for_each_); !tears.empty())
-        admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
+      result_.cut_transactions(wish_.latest ? find_past_decisions() : Decided(), wish_.wanted);
       result_.warnings.insert(result_.warnings.end(), troubles_.begin(), troubles_.end());
       return std::move(result_);
     }
@@ -49,14 +38,12 @@ class Reading {
   }
 
  private:
-  bool attempt(const NamedDisk& disk, const std::function<void()>& step) {
+  void attempt(const NamedDisk& disk, const std::function<void()>& step) {
     try {
       step();
-      return true;
     } catch (const Refusal& refusal) {
       const std::scoped_lock held(mutex_);
       troubles_.insert(fmt::format("in {}, {}", disk.name, refusal.what()));
-      return false;
     }
   }
 
@@ -168,15 +155,13 @@ class Reading {
 
 }  // namespace
 
-void Snapshot::cut_transactions(Decided decided, const Wish& wish) {
+void Snapshot::cut_transactions(Decided decided, const KeyFilter& wanted) {
   std::vector<const Histories*> histories;
   histories.reserve(shards.size());
   for (const auto& shard : shards) histories.push_back(&shard->histories());
   cut = find_cut(histories, std::move(decided));
-  const auto is_wanted = [&](Bytes key) { return !wish.wanted || wish.wanted(key); };
-  std::erase_if(cut.entries, [&](const Entry& entry) { return !is_wanted(entry.key); });
-  if (std::ranges::none_of(cut.torn, is_wanted)) return;
-  admit_torn(*this, wish, fmt::format("transactions on {} are there only in part", cut.torn));
+  if (wanted) std::erase_if(cut.entries, [&](const Entry& entry) { return !wanted(entry.key); });
+  if (cut.is_torn) warnings.emplace_back("a transaction of the last moments may be restored only in part");
 }
 
 uint64_t Snapshot::keys() const {

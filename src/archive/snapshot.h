@@ -2,7 +2,6 @@
 #pragma once
 
 #include "archive/contents.h"
-#include "format/view.h"
 
 namespace tessera::archiver {
 
@@ -16,11 +15,9 @@ struct Wish {
   // Each key's last state counts, whatever the other shards have. That suits a cluster which has lost only
   // some of its keys.
   bool latest = false;
-  std::vector<View> views;  // Of that cluster.
-  KeyFilter wanted;         // Empty is all.
+  KeyFilter wanted;  // Empty is all.
   // A shard may be much older than `until_ms`, or than a damaged copy of it.
   bool allows_older = false;
-  bool allows_torn = false;  // See Cut::torn.
 };
 
 // Calls the function with each number below the count. It may do so on several threads.
@@ -32,10 +29,9 @@ struct Snapshot {
   std::vector<std::string> warnings;  // Why copies were passed over.
   uint64_t time_ms = 0;
   std::set<uint32_t> prefixes;  // See Source.
-  Archiving archiving;          // Of a backup's cluster.
 
-  // Fills in `cut`. It throws a Refusal if that is torn, and the wish does not allow it.
-  void cut_transactions(Decided decided, const Wish& wish);
+  // Fills in `cut`.
+  void cut_transactions(Decided decided, const KeyFilter& wanted);
   uint64_t keys() const;
 };
 

@@ -98,17 +98,11 @@ void FolderDisk::sync(const std::string& file) {
   if (facts.st_nlink == 0) throw archiver::Refusal(path.string() + " has been removed; restart the archiver");
 }
 
-// The last close of a large file takes a tenth of a second, for which no sync may wait.
 void FolderDisk::remove(const std::string& file) {
   const fs::path path = root_ / file;
-  net::Descriptor last(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (::unlink(path.c_str()) < 0 && errno != ENOENT) or_refuse(-1, "remove", path);
   const std::scoped_lock held(mutex_);
   files_.erase(file);
-  std::erase_if(closings_, [](const std::future<void>& closing) {
-    return closing.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-  });
-  closings_.push_back(std::async(std::launch::async, [](net::Descriptor) {}, std::move(last)));
 }
 
 }  // namespace tessera::backup

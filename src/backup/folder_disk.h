@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <future>
 #include <map>
 #include <mutex>
 
@@ -39,7 +38,6 @@ class FolderDisk final : public archiver::Disk {
   std::mutex mutex_;
   // They stay open, so a reader can finish with a file that its archiver has removed.
   std::map<std::string, net::Descriptor> files_;
-  std::vector<std::future<void>> closings_;
 };
 
 }  // namespace tessera::backup

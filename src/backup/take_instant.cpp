@@ -81,7 +81,7 @@ class Taking {
         if (!hears_any(collector) && (!leads || conductor.has_told_all())) break;
       }
     }
-    files_.commit({collector.order().backup, taken_at_ms_}, collector.taken(), any_view().spec.archiving);
+    files_.commit({collector.order().backup, taken_at_ms_}, collector.taken());
     return Taken{collector.keys(), !collector.has_changes(), files_.bytes()};
   }
 
@@ -120,14 +120,12 @@ class Taking {
   }
 
   Task<> ring(archiver::Collector& collector) {
-    const auto wanted = [&](HashSlice slice) {
+    const ShardId lost = co_await keep_ringing(cluster_, bell_, [&](HashSlice slice) {
       return errand_.part.has(slice) && !collector.hears_from(slice.shard) &&
              collector.order().all.step != Stride::kTaken;
-    };
-    co_await keep_ringing(cluster_, bell_, wanted, [this](ShardId lost) {
-      fail(std::make_exception_ptr(
-          Failure(TESSERA_LOST, fmt::format("cannot read shard {}: its keys are lost", uint32_t{lost}))));
     });
+    fail(std::make_exception_ptr(
+        Failure(TESSERA_LOST, fmt::format("cannot read shard {}: its keys are lost", uint32_t{lost}))));
   }
 
   Task<> follow(archiver::Collector& collector) {

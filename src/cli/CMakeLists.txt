@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 
-tessera_folder(cli tessera tessera_backup tessera_import tessera_keeperd tessera_local CLI11::CLI11 fmt::fmt)
+tessera_folder(cli tessera tessera_backup tessera_keeperd tessera_local CLI11::CLI11 fmt::fmt)
 
 # The target `tessera` is the shared library.
 add_executable(tessera_program main.cpp)

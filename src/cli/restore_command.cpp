@@ -19,8 +19,6 @@ struct Flags : BulkFlags {
   bool check = false;
   bool finish = false;
   bool allow_older = false;
-  bool allow_torn = false;
-  bool without_archive = false;
   std::vector<std::string> keys;
   std::vector<std::string> prefixes;
   std::string at;
@@ -47,7 +45,7 @@ uint64_t parse_time(const std::string& text) {
 }
 
 archiver::Wish wish_of(const Flags& flags) {
-  archiver::Wish wish{.allows_older = flags.allow_older, .allows_torn = flags.allow_torn};
+  archiver::Wish wish{.allows_older = flags.allow_older};
   if (!flags.at.empty()) wish.until_ms = parse_time(flags.at);
   if (flags.chooses()) wish.wanted = std::bind_front(&Flags::wants, &flags);
   return wish;
@@ -127,19 +125,15 @@ void put_back(const Flags& flags, const Config& config, const Origin& origin, Un
   if (spared > 0) std::cout << fmt::format("left {} keys that may not have been archived then\n", spared);
 }
 
-// A backup's older values would keep the archive's out, and so would the end of the loss.
-Archiving awaited_archive(const Flags& flags, const Origin& origin, const cli::OpenLoss& loss) {
-  if (loss.number == 0 || origin.is_archive() || flags.without_archive) return {};
-  return loss.is_of_new_cluster && loss.archiving.archivers.empty() ? origin.archiving() : loss.archiving;
-}
-
 void restore_from(const Flags& flags, Origin& origin) {
   const Clock::time_point started = Clock::now();
   archiver::Wish wish = wish_of(flags);
   Config config = keeper::require_config();
   const cli::OpenLoss loss = cli::await_open_loss(config);
+  // A backup's older values would keep the archive's out, and so would the end of the loss.
+  const Archiving awaited = loss.number != 0 && !origin.is_archive() ? loss.archiving : Archiving();
   std::optional<cli::Admin> admin;
-  if (loss.number != 0 && flags.part.count == 1 && !flags.chooses())
+  if (loss.number != 0 && flags.part.count == 1 && !flags.chooses() && awaited.archivers.empty())
     admin.emplace(keeper::require_config_with_etcd());
   if (!flags.overwrite && !flags.keep_existing && (flags.part.count > 1 || flags.chooses()))
     throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
@@ -151,10 +145,7 @@ void restore_from(const Flags& flags, Origin& origin) {
   }
   config.client.refills = origin.is_archive() && loss.number != 0 && !flags.overwrite;
   wish.latest = config.client.refills && !loss.took_all;
-  if (wish.latest) wish.views = loss.views;
   origin.verify(wish, flags.part, flags.threads);
-  const Archiving awaited = awaited_archive(flags, origin, loss);
-  if (!awaited.archivers.empty()) admin.reset();
   Unarchived source(origin.source(), awaited);
   Restored tally;
   try {
@@ -179,9 +170,9 @@ void restore_from(const Flags& flags, Origin& origin) {
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
   if (!awaited.archivers.empty()) {
-    std::cout << "The archived keys were left out, and the loss is still open. Now restore the archive with "
-                 "--keep-existing. If it is gone, restore this backup again with --keep-existing "
-                 "--without-archive.\n";
+    std::cout
+        << "The archived keys were left out, and the loss is still open. Now restore the archive with "
+           "--keep-existing. If it is gone, run `tessera archive --off` and restore this backup again.\n";
   } else if (loss.number != 0 && !admin) {
     std::cout << "Once all the keys are back, run `tessera restore --finish`.\n";
   }
@@ -223,10 +214,6 @@ void tessera::cli::add_restore_command(CLI::App& app) {
       ->type_name("TIME");
   command.add_flag("--allow-older", flags->allow_older,
                    "Take a shard that is over 5 s older than --at, or than its damaged copy");
-  command.add_flag("--allow-torn", flags->allow_torn,
-                   "Go on although a transaction is left in part, and name its keys");
-  command.add_flag("--without-archive", flags->without_archive,
-                   "After a loss, take the archived keys from the backup too, because the archive is gone");
   command.add_option("--key", flags->keys, "Restore only this key")
       ->allow_extra_args(false)
       ->excludes("--part");

@@ -3,12 +3,23 @@
 #include "base/check.h"
 #include "client/request.h"
 #include "client/transaction/transactions.h"
-#include "format/counter_part.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kParts = 256;
+constexpr Bytes kMagic = "counter1";
+
+// A part's value is a Head, and then a Tag for each recent writer.
+struct Head {
+  uint64_t magic = load<uint64_t>(kMagic.data());
+  uint64_t sum = 0;  // It wraps, so that only the sum of all parts has to fit.
+};
+struct Tag {
+  uint64_t tag;
+  int64_t ends_at_ms;
+};
+
 constexpr int64_t kTagLastsMs = 15min / 1ms;
 // For so long, a tag that is missing was never stored.
 constexpr int64_t kTagIsSureMs = 10min / 1ms;
@@ -23,21 +34,24 @@ std::string key_of_part(Bytes counter, uint64_t part) {
   return std::string(counter) + "#" + std::to_string(part);
 }
 
-std::optional<CounterPart> part_in(bool present, Bytes value) {
-  return present ? CounterPart::decode(value) : CounterPart{};
+std::optional<Head> head_of(bool present, Bytes value) {
+  if (!present) return Head{};
+  if (!value.starts_with(kMagic) || value.size() % sizeof(Tag) != 0) return std::nullopt;
+  return load<Head>(value.data());
 }
 
 // A writer that is in doubt would take a missing tag for an addition that was never counted, and add it
 // again.
 tessera_action erase_part(void* context, tessera_item* item) {
-  std::optional<CounterPart> part = part_in(item->present != 0, bytes(item->value));
-  if (!part || TESSERA_MUTANT(erase_drops_tags)) return TESSERA_REMOVE;
+  const Bytes old = bytes(item->value);
+  if (!head_of(item->present != 0, old) || TESSERA_MUTANT(erase_drops_tags)) return TESSERA_REMOVE;
   int64_t ends_at_ms = 0;
-  for (const CounterPart::Tag& tag : part->tags) ends_at_ms = std::max(ends_at_ms, tag.ends_at_ms);
+  for (size_t at = sizeof(Head); at < old.size(); at += sizeof(Tag))
+    ends_at_ms = std::max(ends_at_ms, load<Tag>(&old[at]).ends_at_ms);
   if (ends_at_ms <= item->earliest_ms) return TESSERA_REMOVE;
   std::string& value = *static_cast<std::string*>(context);
-  part->sum = 0;
-  value = part->encode();
+  value = old;
+  store(value.data(), Head{});
   item->value = {value.data(), value.size()};
   item->expires_at_ms = ends_at_ms;
   return TESSERA_WRITE;
@@ -85,7 +99,7 @@ Task<> Counters::keep_writing(Tally& tally) {
     if (!deadline) break;
     Countdown countdown{1, Signal(env_)};
     Errand errand{&countdown};
-    std::unique_ptr<Submission> write = engine_.make_errand(TESSERA_UPDATE, tally.part, *deadline, errand);
+    std::unique_ptr<Submission> write = make_write(TESSERA_UPDATE, tally.part, *deadline, errand);
     write->update = plan;
     write->update_context = &tally;
     write->keeps_expiry = write->expiry_is_relative =
@@ -102,16 +116,19 @@ Task<> Counters::keep_writing(Tally& tally) {
 tessera_action Counters::plan(void* context, tessera_item* item) {
   Tally& tally = *static_cast<Tally*>(context);
   const Counters& self = tally.owner;
-  std::optional<CounterPart> part = part_in(item->present != 0, bytes(item->value));
-  if (!part) return TESSERA_KEEP;
+  const Bytes old = bytes(item->value);
+  std::optional<Head> head = head_of(item->present != 0, old);
+  if (!head) return TESSERA_KEEP;
 
   uint64_t counted = 0;
-  for (const CounterPart::Tag& tag : std::exchange(part->tags, {})) {
+  tally.value.assign(sizeof(Head), '\0');
+  for (size_t at = sizeof(Head); at < old.size(); at += sizeof(Tag)) {
+    const auto tag = load<Tag>(&old[at]);
     if (const auto own = std::ranges::find(tally.offers, tag.tag, &Offer::tag); own != tally.offers.end()) {
       TESSERA_PROBE("addition in doubt was counted");
       if (!TESSERA_MUTANT(counter_ignores_tag)) counted = own->through;
     } else if (tag.tag != tally.stored_tag && tag.ends_at_ms > item->earliest_ms) {
-      part->tags.push_back(tag);
+      tally.value += bytes_of(tag);
     }
   }
   // The item's times may be from long before the part was read.
@@ -125,11 +142,11 @@ tessera_action Counters::plan(void* context, tessera_item* item) {
   for (Addition& addition : tally.additions) {
     if (addition.number <= counted) continue;
     addition.is_hidden = addition.is_hidden || addition.number <= hidden;
-    if (!addition.is_hidden) part->sum += static_cast<uint64_t>(addition.delta);
+    if (!addition.is_hidden) head->sum += static_cast<uint64_t>(addition.delta);
   }
   tally.offers.push_back({self.env_.random(), tally.last_number, now_ms});
-  part->tags.push_back({tally.offers.back().tag, now_ms + kTagLastsMs});
-  tally.value = part->encode();
+  tally.value += bytes_of(Tag{tally.offers.back().tag, now_ms + kTagLastsMs});
+  store(tally.value.data(), *head);
   item->value = {tally.value.data(), tally.value.size()};
   item->expires_at_ms = 0;  // An erase may have set it.
   return TESSERA_WRITE;
@@ -181,10 +198,10 @@ Task<> Counters::sum(std::unique_ptr<Submission> request) {
   co_await engine_.transactions().resolver().read_all(keys, {request->deadline}, parts);
   uint64_t sum = 0;
   for (const Reading& part : parts) {
-    const std::optional<CounterPart> stored = part_in(part.contents.present, part.contents.value);
-    if (part.cause.status != TESSERA_OK || !stored)
-      co_return answer(std::move(request), stored ? part.cause : kNoCounter);
-    sum += stored->sum;
+    const std::optional<Head> head = head_of(part.contents.present, part.contents.value);
+    if (part.cause.status != TESSERA_OK || !head)
+      co_return answer(std::move(request), head ? part.cause : kNoCounter);
+    sum += head->sum;
   }
   request->result.counter = static_cast<int64_t>(sum);
   answer(std::move(request), {});
@@ -195,8 +212,8 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   std::vector<Errand> parts(kParts, {&countdown});
   std::string value;  // Each plan copies it at once.
   for (size_t part = 0; part < kParts; ++part) {
-    std::unique_ptr<Submission> write = engine_.make_errand(TESSERA_UPDATE, key_of_part(request->key(), part),
-                                                            request->deadline, parts[part]);
+    std::unique_ptr<Submission> write =
+        make_write(TESSERA_UPDATE, key_of_part(request->key(), part), request->deadline, parts[part]);
     write->update = erase_part;
     write->update_context = &value;
     write->keeps_expiry = true;
@@ -206,6 +223,16 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   const auto failed =
       std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_ABSENT; });
   answer(std::move(request), failed == parts.end() ? Cause{} : Cause{TESSERA_UNKNOWN, failed->cause.message});
+}
+
+std::unique_ptr<Submission> Counters::make_write(tessera_op op, Bytes key, Time deadline, Errand& errand) {
+  auto write =
+      std::make_unique<Submission>(op, 0, Record{.key = key}, KeyHash{key, cluster_.geometry().hash_seed});
+  write->errand = &errand;
+  write->submitted = env_.now();
+  write->deadline = deadline;
+  engine_.budget().charge(*write);
+  return write;
 }
 
 void Counters::answer(std::unique_ptr<Submission> request, Cause cause) {

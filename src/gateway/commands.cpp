@@ -9,7 +9,6 @@
 #include "command/options.h"
 #include "config/config.h"
 #include "gateway/heap.h"
-#include "gateway/peer.h"
 #include "gateway/server.h"
 #include "metrics/endpoint.h"
 #include "net/address.h"
@@ -28,13 +27,10 @@ struct Flags {
   std::string bind = "127.0.0.1";
   uint16_t port = 6379;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
-  // Passwords and TLS keep strangers out, and `metrics` lets Prometheus in. They are off because they need
-  // the operator's own files and address. Set them for a gateway that other machines reach. See
-  // journal/switches.md and journal/gateway-users-and-tls.md.
+  // A password keeps strangers out, and `metrics` lets Prometheus in. They are off because they need the
+  // operator's own file and address. Set both for a gateway that other machines reach. See
+  // journal/switches.md.
   std::string password_file;
-  std::string users_file;
-  std::optional<std::string> tls_cert_file;
-  std::string tls_key_file;
   std::string metrics;
 };
 
@@ -52,20 +48,10 @@ Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
   settings.address = net::Address{flags.bind, flags.port}.text();
   if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
-  if (!flags.users_file.empty()) settings.users = read_users(flags.users_file);
-  if (!settings.password.empty() && settings.users.contains("default"))
-    throw std::runtime_error("both --password-file and --users-file give the password of the user 'default'");
-  if (!is_loopback(flags.bind) && !settings.needs_login()) {
+  if (!is_loopback(flags.bind) && settings.password.empty()) {
     throw std::runtime_error("listening on " + flags.bind +
-                             " needs --password-file or --users-file, because it is not loopback");
+                             " needs --password-file, because it is not loopback");
   }
-  if (!settings.needs_login() && !can_find_peers()) {
-    throw std::runtime_error(
-        "the gateway needs --password-file here, because this kernel or sandbox has no sock_diag to tell "
-        "which user has connected");
-  }
-  if (flags.tls_cert_file)
-    settings.tls = std::make_shared<TlsIdentity>(*flags.tls_cert_file, flags.tls_key_file);
   return settings;
 }
 
@@ -113,12 +99,10 @@ void serve(const Flags& flags) {
   const auto threads =
       static_cast<unsigned>(std::clamp<uint64_t>(settings.buffer_bytes / kBytesOfAThread, 1, flags.threads));
   settings.max_connections = connections_that_fit(settings.max_connections, threads);
-  net::Descriptor of_systemd(::sd_listen_fds(0) > 0 ? SD_LISTEN_FDS_START : -1);
   configure_heap();
   const int signals = net::catch_stop_signals();
   net::Loop loop;
-  const Server server(loop, std::move(settings), open_clients(threads, flags.settings.client_bytes()),
-                      std::move(of_systemd));
+  const Server server(loop, std::move(settings), open_clients(threads, flags.settings.client_bytes()));
   std::optional<metrics::Endpoint> endpoint;
   if (!flags.metrics.empty()) {
     endpoint.emplace(
@@ -144,13 +128,6 @@ void add_commands(CLI::App& app) {
   command.add_option("--port", flags->port, "0 picks a free one");
   command.add_option("--bind", flags->bind, "The address to listen on. Any but loopback needs a password");
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
-  command.add_option("--users-file", flags->users_file,
-                     "A TOML file of users, each a table with password, and perhaps read_only and prefix");
-  CLI::Option* certificate = command.add_option_function<std::string>(
-      "--tls-cert-file", [flags](const std::string& path) { flags->tls_cert_file = path; },
-      "Speak only TLS, with this PEM certificate and its chain");
-  certificate->needs(
-      command.add_option("--tls-key-file", flags->tls_key_file, "Its key")->needs(certificate));
   command.add_option("--metrics", flags->metrics, "HOST:PORT on which to serve /metrics and /health");
   command.add_option("--threads", flags->threads, "At most one for each 64 MiB of --buffer-memory")
       ->check(CLI::Range(1, 64));

@@ -28,8 +28,6 @@ constexpr Duration kLastResetWithin = kShortestTimeout * 3 / 4;
 // taken up. So a socket stays open until nothing has moved for this long, or the client closes it.
 constexpr Duration kCloseQuiet = 1s;
 constexpr Duration kLongestClose = 10s;
-// How long the last commands of a client that never pauses have to begin, when the gateway stops.
-constexpr Duration kCatchUpTime = 500ms;
 
 constexpr unsigned kAnonymousSeconds = 10;
 // A client that reads nothing for this long loses its replies, if it holds memory that is short, or holds up
@@ -65,10 +63,9 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       recheck_(loop, [this] { wake_.soon(); }),
       look_(loop, [this] { see_if_client_waits(); }),
       linger_(loop, [this] { on_writable(); }),
-      pipeline_(session_, wake_),
+      window_(session_, wake_),
       read_bytes_(kLeastReadBytes),
-      socket_(std::in_place, loop, std::move(socket), shared.settings.tls.get(),
-              static_cast<StreamEvents&>(*this)),
+      socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
 
 Guarded::View Connection::view() {
@@ -76,7 +73,7 @@ Guarded::View Connection::view() {
           .input = in_.bytes(),
           .last_arrival = last_arrival_,
           .last_sent = last_sent_,
-          .unanswered_writes = pipeline_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
+          .unanswered_writes = window_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
           .answered = answered(),
           .flushed = out_.empty(),
           .owes_client = owes_client(),
@@ -99,7 +96,7 @@ void Connection::on_readable() {
   if (input_full_) return wake_.soon();
   const Transfer received = socket_->receive(room);
   if (!session_.quitting) in_.commit(received.bytes);
-  pipeline_.note_arrival();
+  window_.note_arrival();
   if (received.bytes > 0) {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
@@ -154,10 +151,10 @@ void Connection::on_writable() {
 void Connection::pump() {
   guard_.before_turn();
   check_client();
-  pipeline_.retire();
+  window_.retire(out_);
   start_commands();
   control_shedding();
-  if (out_.size() >= kSendBytes || !pipeline_.in_mid_batch()) {
+  if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
     const bool was_full = output_full();
     send();
     if (was_full && !output_full()) wake_.soon();
@@ -167,7 +164,7 @@ void Connection::pump() {
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
   guard_.after_turn();
-  held_.set(out_.held_bytes() + pipeline_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
+  held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
             guard_.held_bytes());
 
   if (!may_close()) return;
@@ -175,29 +172,14 @@ void Connection::pump() {
   std::exchange(on_end_, {})();
 }
 
-// A client whose pipeline ends in a closed connection sends all of it again, and one that is refused may try
-// again at once. So a gateway that stops goes on serving, and ends a connection with the last reply before a
-// pause. It holds back the latest command to see whether more follow, so a client that waits always pauses.
-void Connection::wind_down() {
-  if (!stopped_at_) return;
-  const bool has_paused = client_waits_ && answered() && out_.empty() && !session_.multi.is_under_way();
-  session_.quitting |= starved_ && (has_paused || is_overdue());
-  // Only a connection with a backlog gets this far. Its client is given as long again to take the refusals.
-  session_.ending |= now() - *stopped_at_ >= session_.shared.settings.timeout() + kCatchUpTime;
-  if (!recheck_.armed()) recheck_.after(kCloseInterval);
-}
-
-bool Connection::awaits_pause() const {
-  return stopped_at_ && !client_waits_ && !end_of_input_ && !is_overdue();
-}
-
-bool Connection::is_overdue() const {
-  return stopped_at_ &&
-         now() - *stopped_at_ >= (session_.ending ? 2 : 1) * session_.shared.settings.timeout();
-}
-
 bool Connection::may_close() {
-  wind_down();
+  if (stopped_at_) {
+    // A client whose pipeline ends in a closed connection sends all of it again, so it first gets time to
+    // finish.
+    const bool overdue = now() - *stopped_at_ >= session_.shared.settings.timeout();
+    session_.quitting |= starved_ && (overdue || (client_waits_ && answered() && out_.empty()));
+    if (!recheck_.armed()) recheck_.after(kCloseInterval);
+  }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
   if (guard_.delays_close()) return false;
   if (end_of_input_) {
@@ -224,8 +206,8 @@ void Connection::end_sending() {
 void Connection::start_commands() {
   uint64_t started = 0;
   starved_ = false;
-  while (!session_.quitting || pipeline_.in_mid_command()) {
-    const bool begun = pipeline_.in_mid_command();
+  while (!session_.quitting || window_.in_mid_command()) {
+    const bool begun = window_.in_mid_command();
     const bool sheds = !begun && shedding();
     const bool guarded = !begun && guard_.refuses_the_rest();
     const bool blocked = !begun && (!jobs_.empty() || output_full() || refused_ > 0 || in_doubt_of_client());
@@ -240,7 +222,6 @@ void Connection::start_commands() {
       break;
     }
     guard_.note_command();
-    if (!begun && in_.size() == step.bytes && awaits_pause()) break;
     const bool refusing = sheds || (guarded && is_up_to_the_guard(envelope_of(step)));
     if (!(refusing ? shed(step) : !blocked && take(step))) break;
     guard_.note_next();
@@ -320,10 +301,9 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
     }
   }
   const Command& command = *resolved_;
-  if (pipeline_.in_mid_command()) return pipeline_.start(command, words.from(1));
+  if (window_.in_mid_command()) return window_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", envelope);
-  if (const char* refusal = session_.rights.refusal(command, envelope)) return refuse(refusal, envelope);
   if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_keys())) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one",
                   envelope);
@@ -333,22 +313,20 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   session_.starting = guard_.sending_of(&command, envelope);
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.
-  const size_t bytes =
-      is_queued(command) || Pipeline::copies_whole(command, words.from(1)) ? words.total_bytes() : 0;
+  const size_t bytes = is_queued(command) || command.join == Join::kNone ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
   const bool taken =
       verdict == Guard::Verdict::kRepeat ? refuse(Guard::kRepeatError, envelope) : start(command, envelope);
-  if (taken || pipeline_.in_mid_command()) guard_.note_taken(session_.starting, verdict);
+  if (taken || window_.in_mid_command()) guard_.note_taken(session_.starting, verdict);
   return taken;
 }
 
 bool Connection::start(const Command& command, const Envelope& envelope) {
   const Args args = envelope.words.from(1);
   const bool queued = is_queued(command);
-  if (!queued && (command.on_keys() || (command.is_script() && !keys_of(command, args).empty())))
-    return pipeline_.start(command, args);
+  if (!queued && command.key_of(args)) return window_.start(command, args);
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
@@ -388,7 +366,7 @@ void Connection::note_refused(Bytes error, const Envelope& envelope) {
     if (command->on_refused != nullptr) command->on_refused(args, session_);
     if (session_.multi.open && error.starts_with("UNAVAILABLE")) guard_.note_queued(*command, args);
   }
-  session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
+  session_.multi.spoil(error.starts_with("UNAVAILABLE"));
 }
 
 bool Connection::refuse(Bytes error, const Envelope& envelope) {
@@ -479,6 +457,7 @@ void Connection::tend() {
 
 void Connection::stop() {
   stopped_at_ = stopped_at_.value_or(now());
+  session_.ending = true;
   wake_.soon();
 }
 

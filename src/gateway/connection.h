@@ -2,7 +2,7 @@
 #pragma once
 
 #include "gateway/client_socket.h"
-#include "gateway/execute/pipeline.h"
+#include "gateway/execute/window.h"
 #include "gateway/guard/guard.h"
 #include "gateway/resp/buffer.h"
 #include "gateway/resp/parser.h"
@@ -19,7 +19,7 @@ class Connection final : StreamEvents, Guarded {
 
   // To be called about once a second.
   void tend();
-  // Goes on serving until the client pauses, or for about the timeout, and ends when it has its replies.
+  // Finishes the commands that have begun, refuses the others, and ends when the client has its replies.
   void stop();
 
  private:
@@ -52,7 +52,7 @@ class Connection final : StreamEvents, Guarded {
   // Whether every command that has been taken has its reply.
   bool answered() const { return idle() && refused_ == 0; }
   bool owes_client() const { return !answered() || !out_.empty() || (!in_.empty() && !session_.quitting); }
-  bool idle() const { return pipeline_.empty() && !pipeline_.in_mid_command() && jobs_.empty(); }
+  bool idle() const { return window_.empty() && !window_.in_mid_command() && jobs_.empty(); }
   bool output_full() const;
   void send();
   void on_end_of_input();
@@ -61,9 +61,6 @@ class Connection final : StreamEvents, Guarded {
   void hang_up();
   void control_reading();
   bool may_close();
-  void wind_down();
-  bool awaits_pause() const;
-  bool is_overdue() const;
 
   Session session_;
   std::function<void()> on_end_;
@@ -71,7 +68,7 @@ class Connection final : StreamEvents, Guarded {
   Timer recheck_;  // For rules that depend on time alone.
   Timer look_;
   Timer linger_;
-  Pipeline pipeline_;
+  Window window_;
   uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
   uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
   Parser parser_;

@@ -35,14 +35,13 @@ bool is_own_user_or_root(const net::Descriptor& socket) {
 
 }  // namespace
 
-Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients, net::Descriptor listening)
+Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients)
     : shared_{std::move(settings)} {
   for (Client& client : clients) workers_.emplace_back(shared_, std::move(client));
   const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
   for (Worker& worker : workers_) worker.await_store(deadline);
-  listener_ = loop.listen_for_sockets(
-      shared_.settings.address, [this](net::Descriptor socket) { accept(std::move(socket)); },
-      std::move(listening));
+  listener_ = loop.listen_for_sockets(shared_.settings.address,
+                                      [this](net::Descriptor socket) { accept(std::move(socket)); });
   shared_.port = listener_->port();
 }
 
@@ -55,7 +54,7 @@ void Server::accept(net::Descriptor socket) {
   Bytes refusal;
   if (shared_.connections >= shared_.settings.max_connections) {
     refusal = "-ERR max number of clients reached\r\n";
-  } else if (!shared_.settings.needs_login() && !is_own_user_or_root(socket)) {
+  } else if (shared_.settings.password.empty() && !is_own_user_or_root(socket)) {
     refusal = "-DENIED without --password-file, the gateway serves only its own user and root\r\n";
   }
   if (!refusal.empty()) {

@@ -7,17 +7,13 @@
 #include "gateway/guard/guard.h"
 #include "gateway/memory.h"
 #include "gateway/script/cache.h"
-#include "gateway/tls.h"
-#include "gateway/users.h"
 #include "verbs/env.h"
 
 namespace tessera::gateway {
 
 struct Settings {
   std::string address;
-  std::string password;  // Of the user "default", who may do everything. Empty for none.
-  Users users;
-  std::shared_ptr<const TlsIdentity> tls;  // Null for none.
+  std::string password;  // Empty for none.
   uint64_t max_connections = 10'000;
   uint64_t buffer_bytes = kGiB;
   uint32_t timeout_ms = 2000;
@@ -27,7 +23,6 @@ struct Settings {
   // journal/gateway-order.md.
   bool unordered = false;
 
-  bool needs_login() const { return !password.empty() || !users.empty(); }
   // The parts of `buffer_bytes`. The rest is for the program itself, for the clients' connections to the
   // servers, and for what the allocator keeps.
   uint64_t budget_bytes() const { return buffer_bytes / 2; }

@@ -87,8 +87,7 @@ class Connection {
  public:
   Connection(Machine& from, Machine& to, size_t number)
       : caller(*this, from, callee), callee(*this, to, caller), fails_sends(from.world.dice.one_in(2)) {
-    // Only memory servers are named so. Archivers and backups take no verbs.
-    if (from.world.shows(Detail::kVerbs) && to.name.starts_with('s')) {
+    if (from.world.shows(Detail::kVerbs)) {
       tap = std::make_unique<Wiretap>(from.world, fmt::format("{} > {} #{}", from.name, to.name, number));
     }
   }

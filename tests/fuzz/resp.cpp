@@ -9,24 +9,6 @@ using namespace tessera;  // NOLINT(google-build-using-namespace)
 
 namespace {
 
-bool is_one_reply(Bytes text) {
-  for (int64_t awaited = 1; awaited > 0; --awaited) {
-    const size_t end = text.find("\r\n");
-    if (end == Bytes::npos || text.find('\n') != end + 1) return false;
-    const char type = text[0];
-    const int64_t count = type == '*' || type == '$' ? std::stoll(std::string(text.substr(1, end))) : -1;
-    text.remove_prefix(end + 2);
-    if (count < 0) continue;
-    if (type == '*') {
-      awaited += count;
-    } else {
-      if (std::cmp_less(text.size(), count) || !text.substr(count).starts_with("\r\n")) return false;
-      text.remove_prefix(count + 2);
-    }
-  }
-  return text.empty();
-}
-
 void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& owned) {
   for (const std::string& word : words) owned.add(word);
   std::string text;
@@ -34,23 +16,17 @@ void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& o
   const gateway::Envelope envelope(owned.view());
   try {
     const gateway::Command& command = gateway::resolve(envelope, false);
+    TESSERA_CHECK(!envelope.id || command.stride(envelope.words.from(1)) == envelope.words.size() - 1,
+                  "a request id was given to several keys");
+    if (!command.on_keys()) return;
     const gateway::Args args = envelope.words.from(1);
-    if (!std::holds_alternative<gateway::OnCell>(command.run)) return;
     apply(command, args.from(0, command.stride(args)), cell, reply);
   } catch (const gateway::Refusal& refusal) {
     reply.error(refusal.what());
   }
-  TESSERA_CHECK(is_one_reply(text), "a command did not give exactly one reply");
-  TESSERA_CHECK(!cell.holds(ValueType::kString) || cell.value().size() <= TESSERA_MAX_VALUE_BYTES,
-                "a value outgrew the limit");
-}
-
-// Another client may have stored anything as a hash or a set.
-void decode(ValueType type, Bytes body) {
-  const std::optional<Collection> collection = Collection::decode(type, body);
-  if (!collection) return;
-  for (const auto& [name, value] : *collection)
-    TESSERA_CHECK(collection->find(name) == value, "an entry is out of place");
+  TESSERA_CHECK(text.ends_with("\r\n"), "a command gave no reply");
+  TESSERA_CHECK(text[0] == '$' || text.find('\n') == text.size() - 1, "a command gave two replies");
+  TESSERA_CHECK(cell.value().size() <= TESSERA_MAX_VALUE_BYTES, "a value outgrew the limit");
 }
 
 }  // namespace
@@ -61,10 +37,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::vector<gateway::Words> commands = parse_all(input, size, kLimits);
   TESSERA_CHECK(parse_all(input, 1 + size % 5, kLimits) == commands, "the cuts changed the commands");
 
-  for (const ValueType type : {ValueType::kHash, ValueType::kSet}) decode(type, input);
-
   gateway::Cell cell;
-  cell.load("k", tessera_item{.earliest_ms = 1, .latest_ms = 1});
+  cell.load(tessera_item{.earliest_ms = 1, .latest_ms = 1});
   std::vector<gateway::OwnedArgs> kept(commands.size());  // The cell may point into any of them.
   for (size_t i = 0; i < commands.size(); ++i) {
     const gateway::Words& words = commands[i];

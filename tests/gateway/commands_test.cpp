@@ -110,7 +110,7 @@ TEST(Cell, LeavesAnExpiryThatHasPassedToTheStore) {
   for (const auto& [present, when_ms] : {std::pair{0, 2000}, {1, 2000}, {0, 500}, {1, 500}}) {
     tessera_item item{.present = present, .earliest_ms = 1000, .latest_ms = 3000};
     Cell cell;
-    cell.load("k", item);
+    cell.load(item);
     cell.point_at("first");
     cell.expire_at(when_ms);
     EXPECT_EQ(cell.present(), when_ms > 1000);
@@ -124,7 +124,7 @@ TEST_F(Commands, ARefusedEditChangesNothing) {
   redis("SET k 9223372036854775807");
   for (const std::string edit :
        {"INCR k", "DECRBY k -9223372036854775808", "INCRBYFLOAT k inf", "SETRANGE k 4194304 x",
-        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "LPUSH k x"}) {
+        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "MSETNX a 1 b 2", "LPUSH k x"}) {
     EXPECT_THAT(redis(edit), is_error("ERR")) << edit;
   }
   EXPECT_EQ(redis("GETRANGE k -3 99"), bulk("807"));
@@ -221,21 +221,14 @@ TEST_F(Commands, ATransactionThatCannotKeepItsMeaningDoesNotRun) {
   using Script = std::vector<std::string>;
   for (const Script& script :
        {Script{"WATCH " + std::string(1025, 'k'), "MULTI", "SET k 1"}, Script{"MULTI", "SET k 1", "MULTI"},
-        Script{"WATCH" + numbered(" k", "", 129), "MULTI", "SET k 1"},
-        Script{"WATCH" + numbered(" k", "", 128), "WATCH j", "MULTI", "SET k0 1"},
-        Script{"WATCH" + numbered(" k", "", 128), "MULTI", "SET k 1"},
-        Script{"MULTI", "SET k 1", "DEL" + numbered(" k", "", 128)}, Script{"MULTI", "SET k 1", "FLUSHALL"},
+        Script{"MULTI", "SET k 1", "SET j 1"}, Script{"WATCH ''", "MULTI", "SET k 1"},
+        Script{"WATCH k", "WATCH j", "MULTI", "SET k 1"}, Script{"WATCH k j", "MULTI", "SET k 1"},
+        Script{"MULTI", "SET k 1", "DEL k j"}, Script{"MULTI", "SET k 1", "FLUSHALL"},
         Script{"MULTI", "SET k 1", "NONSENSE"}}) {
     for (const std::string& line : script) EXPECT_THAT(redis(line), AnyOf(kOk, kQueued, is_error("ERR")));
     EXPECT_THAT(redis("EXEC"), is_error("EXECABORT")) << testing::PrintToString(script);
-    EXPECT_EQ(redis("EXISTS k k0"), integer(0));
+    EXPECT_EQ(redis("EXISTS k j"), integer(0));
   }
-}
-
-TEST_F(Commands, AMalformedExecEndsItsTransaction) {
-  for (const std::string line : {"MULTI", "SET k 1"}) redis(line);
-  EXPECT_THAT(redis("EXEC NX k"), is_error("ERR"));
-  EXPECT_EQ(redis("GET k"), kNull);
 }
 
 TEST_F(Commands, AFailedWatchStopsTheNextExecWhateverIsWatchedAfterIt) {

@@ -145,8 +145,7 @@ TEST(Outcomes, UnavailableMeansThatNothingChanged) {
                                  "DEL none down:a", "KEYS down:*"}) {
     EXPECT_THAT(redis(line), is_error("UNAVAILABLE")) << line;
   }
-  const std::string by_key = "MSET" + numbered(" j", " 1", 128);
-  for (const std::string& line : {std::string("INCR doubt:a"), by_key + " down:a 2", by_key + " full:a 1"}) {
+  for (const std::string line : {"INCR doubt:a", "MSET j 1 down:a 2", "MSET j 1 full:a 1"}) {
     EXPECT_THAT(redis(line), is_error("UNKNOWN")) << line;
   }
   EXPECT_THAT(redis("SET full:a 1"), is_error("OOM"));

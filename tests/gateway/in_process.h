@@ -17,12 +17,6 @@ inline std::string repeat(const std::string& text, size_t count) {
   for (size_t i = 0; i < count; ++i) all += text;
   return all;
 }
-// The numbers from 0, each between the two texts.
-inline std::string numbered(const std::string& before, const std::string& after, int count) {
-  std::string text;
-  for (int i = 0; i < count; ++i) text.append(before).append(std::to_string(i)).append(after);
-  return text;
-}
 inline auto is_error(const std::string& start) { return testing::StartsWith("-" + start); }
 
 class InProcess {
@@ -33,7 +27,6 @@ class InProcess {
     loop_.post([this] { done_ = true; });
   }
 
-  uint16_t port() const { return server_.port(); }
   RawClient connect() const { return RawClient(server_.port()); }
 
   double metric(const std::string& name) const {

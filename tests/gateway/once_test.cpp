@@ -20,9 +20,8 @@ class Once : public testing::Test {
 
 TEST_F(Once, ARepeatOfAnyKindOfWriteChangesNothing) {
   int id = 0;
-  for (const std::string write :
-       {"INCRBY k 5", "SET k 7", "SET k 7 GET", "MSET k 7", "DEL k", "GETDEL k", "MSET k 7 j 7", "DEL k none",
-        "RENAME k j", "EXPIRE k 100", "EVAL \"return redis.call('incr', KEYS[1])\" 1 k"}) {
+  for (const std::string write : {"INCRBY k 5", "SET k 7", "SET k 7 GET", "MSET k 7", "DEL k", "GETDEL k",
+                                  "EXPIRE k 100", "EVAL \"return redis.call('incr', KEYS[1])\" 1 k"}) {
     const std::string once = "ONCE " + std::to_string(++id) + " " + write;
     redis("SET k 1");
     const std::string bare_reply = redis(write);
@@ -78,8 +77,8 @@ TEST_F(Once, EachCommandOfAPipelineHasItsOwnId) {
 TEST_F(Once, WhatCannotKeepThePromiseIsRefused) {
   redis("MSET a 1 b 1");
   for (const std::string line :
-       {"ONCE", "ONCE x", "ONCE x INCR", "ONCE x NONSENSE a", "ONCE '' INCR a", "ONCE x MSET a 2 kept:b 2",
-        "ONCE x FLUSHALL", "ONCE x PING", "ONCE x ONCE y INCR a", "ONCE x EXEC",
+       {"ONCE", "ONCE x", "ONCE x INCR", "ONCE x NONSENSE a", "ONCE '' INCR a", "ONCE x MSET a 2 b 2",
+        "ONCE x DEL a b", "ONCE x FLUSHALL", "ONCE x PING", "ONCE x ONCE y INCR a", "ONCE x EXEC",
         "EVAL \"redis.call('once', 'x', 'incr', 'a')\" 1 a"}) {
     EXPECT_THAT(redis(line), is_error("ERR")) << line;
   }

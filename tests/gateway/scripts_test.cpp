@@ -58,40 +58,6 @@ TEST_F(Scripts, AreKnownToEveryConnectionByTheirDigest) {
   EXPECT_THAT(redis("SCRIPT LOAD 'not lua'"), is_error("ERR"));
 }
 
-TEST_F(Scripts, OneThatIsMissingEndsItsWholeTransaction) {
-  redis("SET coins 10");
-  const auto buy = [&] {
-    redis("MULTI");
-    redis("DECRBY coins 3");
-    redis("EVALSHA " + sha1_of("return 1") + " 0");
-    return redis("ONCE order EXEC");
-  };
-  EXPECT_THAT(buy(), is_error("NOSCRIPT"));
-  EXPECT_EQ(redis("GET coins"), bulk("10"));
-  redis.call({"SCRIPT", "LOAD", "return 1"});
-  EXPECT_EQ(buy(), "*2\r\n:7\r\n:1\r\n");
-  redis("SCRIPT FLUSH");
-  EXPECT_EQ(buy(), "+REPEATED\r\n");
-}
-
-TEST_F(Scripts, ATransactionThatRunsAgainFindsThemAsTheyWere) {
-  const std::string one = sha1_of("return 1");
-  const std::string two = sha1_of("return 2");
-  for (int round = 1; round <= 20; ++round) {
-    redis("SCRIPT FLUSH");
-    redis.call({"SCRIPT", "LOAD", "return 1"});
-    redis("MULTI");
-    redis("INCR rounds");
-    redis("EVALSHA " + one + " 0");
-    redis("SCRIPT EXISTS " + two);
-    redis("SCRIPT FLUSH");
-    redis.call({"SCRIPT", "LOAD", "return 2"});
-    redis("EVALSHA " + two + " 0");
-    ASSERT_EQ(redis("EXEC"), "*6\r\n" + integer(round) + ":1\r\n*1\r\n:0\r\n" + kOk + bulk(two) + integer(2));
-    ASSERT_EQ(gateway.connect().call({"SCRIPT", "EXISTS", one, two}), "*2\r\n:0\r\n:1\r\n");
-  }
-}
-
 TEST_F(Scripts, AnErrorKeepsTheWritesBeforeIt) {
   EXPECT_THAT(eval("redis.call('set', 'a', 'x' .. 1); redis.call('incr', 'a')"),
               is_error("ERR value is not an integer"));
@@ -134,12 +100,12 @@ TEST_F(Scripts, ReachNothingOfTheMachineOrOfOtherScripts) {
   }
 }
 
-TEST_F(Scripts, AKeyThatWasNotGivenIsRefusedAndNothingIsApplied) {
-  EXPECT_THAT(redis("EVAL 'return 1' 129" + numbered(" k", "", 129)), is_error("ERR at most 128 keys"));
+TEST_F(Scripts, ASecondKeyIsRefusedAndNothingIsApplied) {
+  EXPECT_THAT(redis("EVAL 'return 1' 2 a b"), is_error("ERR a script takes one key"));
   EXPECT_EQ(redis("EVAL 'return #KEYS' 2 a a"), integer(2));
   for (const std::string call : {"'get', 'b'", "'del', 'a', 'b'", "'mset', 'a', 1, 'b', 2"}) {
     EXPECT_THAT(eval("redis.call('set', 'a', 1); pcall(redis.pcall, " + call + "); return 1"),
-                is_error("ERR a script may use only the keys"));
+                is_error("ERR a script may use only the one key"));
   }
   EXPECT_THAT(redis.call({"EVAL", "return redis.call('incr', 'a')", "0"}),
               is_error("ERR a script may use only"));
@@ -158,9 +124,8 @@ TEST_F(Scripts, KeepTheirPlaceInAPipelineAndInATransaction) {
                                   "+QUEUED", "*3\r\n:3\r\n:4\r\n$1\r\n7"})
     EXPECT_EQ(redis.reply(), reply + "\r\n");
   for (const std::string line : {"MULTI", "INCR n"}) redis(line);
-  eval("return redis.call('get', 'n')");
-  EXPECT_THAT(redis("EXEC"), is_error("ERR a script may use only the keys"));
-  EXPECT_EQ(redis("GET n"), bulk("4"));
+  EXPECT_THAT(eval("return 1"), is_error("ERR a transaction takes one key"));
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
 }
 
 // The words of a call are freed when it returns.

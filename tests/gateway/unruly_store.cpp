@@ -6,7 +6,6 @@
 //   lost:   every request ends as lost, at its timeout
 //   held:   requests wait until the key "release" exists
 //   tied:   one of two clocks is ten minutes ahead
-//   kept:   it is archived, so a transaction may not change it together with other keys
 //   fickle: a get that checks a version times out
 #include <sys/eventfd.h>
 
@@ -47,24 +46,14 @@ struct Pending {
   std::string id;
   std::list<std::string> scanned;
   std::vector<tessera_entry> entries;
-  std::vector<Pending> steps;  // Of a transaction, whose `key` is that of the first.
 
-  bool touches(const char* prefix) const {
-    return key.starts_with(prefix) ||
-           std::ranges::any_of(steps, [&](const Pending& step) { return step.key.starts_with(prefix); });
-  }
+  bool touches(const char* prefix) const { return key.starts_with(prefix); }
   bool times_out() const {
     return touches("down:") || touches("lost:") || (touches("fickle:") && request.version.number != 0);
   }
 };
 
-Pending copy_of(const tessera_request& request) {
-  return {request, std::string(view_of(request.key)), std::string(view_of(request.value)),
-          std::string(view_of(request.request_id))};
-}
-
 bool writes(const Pending& pending) {
-  if (pending.request.op == TESSERA_TRANSACTION) return pending.request.transaction != nullptr;
   return pending.request.op != TESSERA_GET && pending.request.op != TESSERA_SCAN;
 }
 
@@ -93,71 +82,32 @@ struct Data {
 
   void scan(Pending& pending) {
     for (const auto& [key, stored] : keys) {
-      if (!key.starts_with(pending.key)) continue;
-      pending.entries.push_back(
-          {c_bytes(pending.scanned.emplace_back(key)),
-           c_bytes(pending.scanned.emplace_back(pending.request.with_values != 0 ? stored.value : ""))});
+      if (key.starts_with(pending.key))
+        pending.entries.push_back({.key = c_bytes(pending.scanned.emplace_back(key))});
     }
   }
 
-  tessera_item item_of(const std::string& key) {
-    const auto found = keys.find(key);
-    if (found == keys.end()) return {.version = marks.contains(key) ? mark(key) : tessera_version{}};
-    return {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
-  }
-
-  // An absent key's entry has no key.
-  void snapshot(Pending& pending) {
-    for (Pending& step : pending.steps) {
-      const tessera_item item = item_of(step.key);
-      pending.entries.push_back({item.present != 0 ? c_bytes(step.key) : tessera_bytes{},
-                                 c_bytes(step.value = view_of(item.value)), item.expires_at_ms});
-    }
-  }
-
-  static tessera_action call_function(const Pending& pending, std::vector<tessera_item>& items) {
+  uint32_t update(const Pending& pending) {
     const tessera_request& request = pending.request;
-    std::vector<tessera_item*> pointers;
-    for (tessera_item& item : items) {
+    const std::string& key = pending.key;
+    tessera_item item{.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
+    const auto call = [&] {
       item.latest_ms = now_ms();
       item.earliest_ms = item.latest_ms - (pending.touches("tied:") ? kTieMs : 0);
-      pointers.push_back(&item);
-    }
-    if (request.op == TESSERA_TRANSACTION)
-      return request.transaction(request.update_context, pointers.data(), pointers.size());
-    const tessera_action action = request.update(request.update_context, pointers[0]);
-    items[0].action = action;
-    return action;
-  }
-
-  // For an update, or a transaction with a function.
-  uint32_t update(const Pending& pending) {
-    const std::span<const Pending> steps = pending.steps.empty() ? std::span(&pending, 1) : pending.steps;
-    std::vector<tessera_item> items(
-        steps.size(), {.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}});
-    call_function(pending, items);
-    const std::pair id{pending.key, pending.id};
-    if (spent_ids.contains(id)) return TESSERA_OK;
-    for (size_t i = 0; i < steps.size(); ++i) items[i] = item_of(steps[i].key);
-    const tessera_action action = call_function(pending, items);
-    if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.insert(id);
-    if (action == TESSERA_KEEP || action == TESSERA_DECLINE || declined_ids.contains(id))
+      return request.update(request.update_context, &item);
+    };
+    call();
+    if (spent_ids.contains({key, pending.id})) return TESSERA_OK;
+    item = {.version = marks.contains(key) ? mark(key) : tessera_version{}};
+    if (const auto found = keys.find(key); found != keys.end())
+      item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+    const tessera_action action = call();
+    if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.emplace(key, pending.id);
+    if (action == TESSERA_KEEP || action == TESSERA_DECLINE || declined_ids.contains({key, pending.id}))
       return TESSERA_CONFLICT;
-    return commit(steps, items);
-  }
-
-  uint32_t commit(std::span<const Pending> steps, const std::vector<tessera_item>& items) {
-    std::set<bool> archived;
-    for (size_t i = 0; i < steps.size(); ++i) {
-      if (steps[i].touches("full:")) return TESSERA_FULL;
-      if (items[i].action != TESSERA_KEEP) archived.insert(steps[i].touches("kept:"));
-    }
-    if (archived.size() > 1) return TESSERA_INVALID;
-    for (size_t i = 0; i < steps.size(); ++i) {
-      if (items[i].action == TESSERA_REMOVE) keys.erase(steps[i].key);
-      if (items[i].action == TESSERA_WRITE)
-        write(steps[i].key, std::string(view_of(items[i].value)), items[i].expires_at_ms);
-    }
+    if (pending.touches("full:")) return TESSERA_FULL;
+    if (action == TESSERA_REMOVE) keys.erase(key);
+    if (action == TESSERA_WRITE) write(key, std::string(view_of(item.value)), item.expires_at_ms);
     return TESSERA_OK;
   }
 
@@ -172,10 +122,8 @@ struct Data {
     result.repeated = spent_ids.contains({pending.key, pending.id}) ? 1 : 0;
     if (pending.times_out()) {
       result.status = pending.touches("lost:") ? TESSERA_LOST : TESSERA_UNAVAILABLE;
-    } else if (pending.request.op == TESSERA_UPDATE || pending.request.transaction != nullptr) {
+    } else if (pending.request.op == TESSERA_UPDATE) {
       result.status = update(pending);
-    } else if (pending.request.op == TESSERA_TRANSACTION) {
-      snapshot(pending);
     } else if (result.repeated != 0) {
       return result;
     } else if (pending.touches("full:") && writes(pending)) {
@@ -190,6 +138,8 @@ struct Data {
       // While the key "growing" exists, a scan has a second page, which starts again.
       result.repeated = pending.request.cursor != 0 ? 1 : 0;
       result.cursor = pending.request.cursor == 0 && keys.contains("growing") ? 1 : 0;
+      result.entries = pending.entries.data();
+      result.entry_count = pending.entries.size();
     } else if (const auto found = keys.find(pending.key); found == keys.end()) {
       result.status = TESSERA_ABSENT;
       if (if_changed && versions % 2 == 0 && !marks.contains(pending.key)) result.version = {0, versions + 1};
@@ -204,8 +154,6 @@ struct Data {
       result.expires_at_ms = found->second.expires_at_ms;
       result.version = {1, found->second.version};
     }
-    result.entries = pending.entries.data();
-    result.entry_count = pending.entries.size();
     if (!pending.id.empty() && result.status == TESSERA_OK) spent_ids.emplace(pending.key, pending.id);
     if (pending.touches("doubt:") && writes(pending) && result.status == TESSERA_OK)
       result.status = TESSERA_UNKNOWN;
@@ -241,11 +189,8 @@ void tessera_close(tessera_client* client) { delete client; }
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
-  if (request->step_count > TESSERA_MAX_TRANSACTION_KEYS) return TESSERA_INVALID;
-  Pending pending = copy_of(*request);
-  for (const tessera_request& step : std::span(request->steps, request->step_count))
-    pending.steps.push_back(copy_of(step));
-  if (!pending.steps.empty()) pending.key = pending.steps[0].key;
+  Pending pending{*request, std::string(view_of(request->key)), std::string(view_of(request->value)),
+                  std::string(view_of(request->request_id))};
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
   if (pending.times_out()) due += request->timeout_ms * 1ms;
   if (pending.touches("slow:")) due += 100ms;
@@ -269,13 +214,6 @@ size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capa
     results[count++] = client->data->run(client->returned.emplace_back(std::move(next.mapped())));
   }
   return count;
-}
-
-tessera_result tessera_step_result(const tessera_result* result, size_t index) {
-  const tessera_entry& entry = result->entries[index];
-  return {.status = entry.key.data != nullptr ? TESSERA_OK : TESSERA_ABSENT,
-          .value = entry.value,
-          .expires_at_ms = entry.expires_at_ms};
 }
 
 int64_t tessera_poll_due_us(const tessera_client* client) {

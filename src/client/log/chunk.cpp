@@ -7,14 +7,13 @@ namespace tessera {
 
 Chunk::Chunk(SendScheduler& sender, std::shared_ptr<Route> route,
              std::span<const std::shared_ptr<Link>> links, uint32_t first_unit, uint32_t units,
-             const Geometry& geometry, uint64_t nonce, bool slow)
+             uint64_t unit_bytes, uint64_t nonce, bool slow)
     : sender_(sender),
       route_(std::move(route)),
       first_unit_(first_unit),
       units_(units),
-      unit_bytes_(geometry.log_unit_bytes),
+      unit_bytes_(unit_bytes),
       nonce_(nonce),
-      least_listed_(least_listed_frame(geometry)),
       slow_(slow) {
   for (const std::shared_ptr<Link>& each : links) copies_.push_back({each});
 }
@@ -31,10 +30,8 @@ void Chunk::for_each_entry(auto visit) const {
 }
 
 void Chunk::close() {
-  const bool was_broken = broken();
   if (std::exchange(closed_, true)) return;
   queue_fill();  // Nothing may be written behind the close.
-  if (!was_broken) queue_list();
   for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
     if (!link.failed()) return link.cas(address, open.word() ^ mask, open.closed(used_).word() ^ mask);
     // The last frames may be torn or missing there, so the entry cannot say how many bytes are used.
@@ -72,7 +69,6 @@ bool Chunk::was_free(const PooledVector<Word>& before) const {
 RecordAddress Chunk::append(Round& round, const Buffer& frame) {
   TESSERA_INVARIANT(6, !closed_ && frame.size() <= room(), closed_, frame.size(), room());
   TESSERA_INVARIANT(6, first_unit_ + units_ <= route_->layout.log_units(), first_unit_, units_);
-  sizes_.emplace_back(frame.size());
   RecordCodec::mark_frame(frame.writable(), nonce_, used_);
   const RecordAddress address = RecordAddress{first_unit_ * unit_bytes_} + used_;
   used_ += frame.size();
@@ -98,19 +94,6 @@ void Chunk::queue_fill() {
                   bytes_of(ChunkFill(nonce_, used_)));
   }
   filled_ = used_;
-}
-
-// A fold reads a standby.
-void Chunk::queue_list() {
-  const Bytes list = bytes_in(std::span(sizes_)).substr(0, size() - used_);
-  if (list.empty() || used_ < sizes_.size() * least_listed_) return;
-  const CopyOffset end = route_->layout.log(RecordAddress{first_unit_ * unit_bytes_} + used_);
-  for (size_t i = 1; i < copies_.size(); ++i) {
-    route_->layout.for_each_part(route_->replicas[i].copy, end, list.size(),
-                                 [&](RegionOffset at, uint64_t offset, uint64_t length) {
-                                   link(i).write(at, list.substr(offset, length));
-                                 });
-  }
 }
 
 }  // namespace tessera

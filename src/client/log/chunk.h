@@ -6,7 +6,6 @@
 
 #include "client/routing/route.h"
 #include "format/chunk.h"
-#include "format/frame_list.h"
 
 namespace tessera {
 
@@ -23,7 +22,7 @@ struct FrameEnd {
 class Chunk final : StepHook {
  public:
   Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links,
-        uint32_t first_unit, uint32_t units, const Geometry& geometry, uint64_t nonce, bool slow);
+        uint32_t first_unit, uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow);
   Chunk(const Chunk&) = delete;
   ~Chunk() {
     try {
@@ -55,9 +54,7 @@ class Chunk final : StepHook {
     return closed_ || std::ranges::any_of(copies_, [](const OnCopy& copy) { return copy.link->failed(); });
   }
   uint64_t size() const { return units_ * unit_bytes_; }
-  uint64_t room() const { return size() - used_ - kept_for_list_; }
-  // Frames of one size might otherwise fill every chunk to its end. It takes less than a unit.
-  void keep_room_for_list() { kept_for_list_ = std::min(size() / 512, unit_bytes_ / 2); }
+  uint64_t room() const { return size() - used_; }
 
  private:
   struct OnCopy {
@@ -68,7 +65,6 @@ class Chunk final : StepHook {
   void for_each_entry(auto visit) const;
   void before_step() override { queue_fill(); }
   void queue_fill();
-  void queue_list();
 
   SendScheduler& sender_;
   std::shared_ptr<Route> route_;
@@ -78,12 +74,9 @@ class Chunk final : StepHook {
   uint64_t unit_bytes_;
   uint64_t nonce_;
   uint64_t used_ = 0;
-  uint64_t least_listed_;
-  uint64_t kept_for_list_ = 0;
   uint64_t filled_ = 0;  // What the last fill that was queued says.
   bool slow_;
   bool closed_ = false;
-  PooledVector<ListedSize> sizes_;
 };
 
 }  // namespace tessera

@@ -14,7 +14,6 @@ constexpr Duration kMostBetweenLooks = 120ms;
 constexpr Duration kLeastTrouble = 80ms;
 // Trouble that lasts longer may mean that the view is too old to name a server that knows better.
 constexpr Duration kLongTrouble = 500ms;
-constexpr Duration kNewsSpreadsWithin = 30ms;
 constexpr Duration kBetweenOpeningRounds = 50ms;
 // These two apply to an open for which no timeout has been set.
 constexpr Duration kUsualOpen = 2s;
@@ -79,24 +78,7 @@ Task<Verdict> Cluster::open() {
   co_await (*first)->call_the_roll(std::min(deadline, env_.now() + usual));
   // The caller may ask for the time before its first request.
   co_await time_.ask_once(usual_end);
-  co_await catch_up_with_voters(std::min(deadline, env_.now() + kLongTrouble));
   co_return Verdict{};
-}
-
-// The server that gave the views may have been away. A loss that it has missed would then pass for one that
-// came after the open, and fail every sync that has no mark.
-Task<> Cluster::catch_up_with_voters(Time deadline) {
-  std::set<uint32_t> groups;
-  for (ShardId number{}; number < shards() && !TESSERA_MUTANT(opens_with_old_views); ++number) {
-    Shard* each = shard(number);
-    if (each == nullptr || each->view().spec.archiving.archivers.empty() ||
-        !groups.insert(each->view().spec.shard_groups[number]).second)
-      continue;
-    while (env_.now() < deadline && !co_await each->view_is_latest(deadline)) {
-      each->follow_voters();
-      co_await answered_.wait_at_most(kBetweenOpeningRounds);
-    }
-  }
 }
 
 // Asks up to `most` of the servers that it has not asked yet, at random. Returns whether there was any.
@@ -197,12 +179,6 @@ Time Cluster::look_for_views(const Shard& troubled, const std::string* informant
   }
   const Member* member = pick_informant(view);
   if (member != nullptr) start_asking(member->address);
-  // A copy has shown that there is a later view. A keeper that has died may have told nobody else.
-  if (troubled.view_is_behind() && lookout.looked_at - lookout.troubled_since > kNewsSpreadsWithin) {
-    for (const Copy& copy : view.copies) {
-      if (view.is_up(copy.member)) start_asking(view.member(copy.member)->address);
-    }
-  }
   if (member == nullptr || lookout.looked_at - lookout.troubled_since > kLongTrouble)
     start_asking(roster_.pick(random_));
   return lookout.next_look;

@@ -6,68 +6,31 @@
 #include "gateway/resp/text.h"
 
 namespace tessera::gateway {
-namespace {
-
-// The keys behind their number.
-Args counted_keys(Args args) {
-  const int64_t count = integer_argument(args[0]);
-  if (count < 0) throw Refusal("ERR Number of keys can't be negative");
-  if (std::cmp_greater(count, args.size() - 1))
-    throw Refusal("ERR Number of keys can't be greater than number of args");
-  return args.from(1, count);
-}
-
-// Commands that join their replies refuse no key.
-void apply_to_each(const Command& command, Args args, Cells& cells, Reply& reply) {
-  const size_t stride = command.stride(args);
-  std::string nothing;
-  Reply dropped(nothing, reply.protocol(), 0);
-  int64_t present = 0;
-  if (command.join == Join::kArray) reply.array(args.size());
-  for (size_t i = 0; i < args.size(); i += stride) {
-    Cell& cell = cells[args[i]];
-    present += cell.present() ? 1 : 0;
-    apply(command, args.from(i, stride), cell, command.join <= Join::kArray ? reply : dropped);
-  }
-  if (command.join == Join::kCount) reply.integer(present);
-  if (command.join == Join::kOk) reply.ok();
-}
-
-}  // namespace
 
 size_t Command::stride(Args args) const {
   if (join == Join::kNone) return args.size();
   return join == Join::kOk ? 2 : 1;
 }
 
-KeyList keys_of(const Command& command, Args args) {
-  switch (command.keys) {
-    case Keys::kNone:
-      break;
-    case Keys::kFirst:
-      return {args.from(0, 1)};
-    case Keys::kFirstTwo:
-      return {args.from(0, 2)};
-    case Keys::kAll:
-      return {args};
-    case Keys::kPairs:
-      if (args.size() % 2 != 0) throw wrong_arity(command.name);
-      return {args, 2};
-    case Keys::kCounted:
-      if (parse_integer(args[0]).value_or(0) <= 0) throw Refusal("ERR numkeys should be greater than 0");
-      return {counted_keys(args)};
-    case Keys::kAfterScript:
-      return {counted_keys(args.from(1))};
-  }
-  return {};
+std::optional<Bytes> Command::key_of(Args args) const {
+  if (on_keys()) return args[0];
+  const Args keys = is_script() ? keys_of_script(args) : Args();
+  return keys.empty() ? std::nullopt : std::optional(keys[0]);
+}
+
+Args keys_of_script(Args args) {
+  const int64_t count = integer_argument(args[1]);
+  if (count < 0) throw Refusal("ERR Number of keys can't be negative");
+  if (std::cmp_greater(count, args.size() - 2))
+    throw Refusal("ERR Number of keys can't be greater than number of args");
+  return args.from(2, count);
 }
 
 const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
-    for (const auto family :
-         {string_commands(), hash_commands(), set_commands(), generic_commands(), expiry_commands(),
-          keyspace_commands(), multi_commands(), script_commands(), once_commands(), handshake_commands()}) {
+    for (const auto family : {string_commands(), expiry_commands(), keyspace_commands(), multi_commands(),
+                              script_commands(), once_commands(), handshake_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;
@@ -92,9 +55,19 @@ const Command& resolve(Args words) {
   const Command* command = find_command(words[0]);
   if (command == nullptr) throw Refusal("ERR unknown command '" + excerpt(words[0]) + "'");
   if (!command->takes(words.size())) throw wrong_arity(command->name);
-  const KeyList keys = keys_of(*command, words.from(1));
-  for (size_t i = 0; i < keys.size(); ++i) check_key(keys[i]);
-  if (keys.size() > kMaxAtomicKeys && command->join == Join::kNone) throw Refusal(kTooManyKeys);
+  if (command->on_keys()) {
+    const Args args = words.from(1);
+    const size_t stride = command->stride(args);
+    if (args.size() % stride != 0) throw wrong_arity(command->name);
+    for (size_t i = 0; i < args.size(); i += stride) check_key(args[i]);
+  } else if (command->is_script()) {
+    const Args keys = keys_of_script(words.from(1));
+    for (size_t i = 0; i < keys.size(); ++i) {
+      check_key(keys[i]);
+      if (keys[i] != keys[0])
+        throw Refusal("ERR a script takes one key: Tessera cannot change several keys atomically");
+    }
+  }
   return *command;
 }
 
@@ -127,14 +100,14 @@ void apply(const Command& command, Args args, Cell& cell, Reply& reply) {
   }
 }
 
-void apply_whole(const Command& command, Args args, Cells& cells, Session& session, Reply& reply) {
-  if (std::holds_alternative<OnCell>(command.run)) return apply_to_each(command, args, cells, reply);
+void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply) {
+  if (command.join == Join::kArray) reply.array(1);
+  if (command.on_keys()) return apply(command, args, cell, reply);
   try {
-    if (const OnCells* run = std::get_if<OnCells>(&command.run)) return (*run)(args, cells, reply);
-    if (command.is_script()) return std::get<Script>(command.run)(args, cells, session, reply);
+    if (command.is_script()) return std::get<Script>(command.run)(args, cell, session, reply);
     std::get<Local>(command.run)(args, session, reply);
   } catch (const Refusal& refusal) {
-    if (command.is_script()) cells.leave_undecided();
+    if (command.is_script()) cell.leave_undecided();
     reply.error(refusal.what());
   }
 }

@@ -5,7 +5,8 @@
 #include <variant>
 
 #include "base/task.h"
-#include "gateway/command/cells.h"
+#include "gateway/command/cell.h"
+#include "gateway/command/refusal.h"
 #include "gateway/resp/args.h"
 #include "gateway/resp/reply.h"
 
@@ -13,44 +14,22 @@ namespace tessera::gateway {
 
 struct Session;
 
-// How many keys can be read or changed at one instant.
-constexpr size_t kMaxAtomicKeys = TESSERA_MAX_TRANSACTION_KEYS;
-constexpr const char* kTooManyKeys =
-    "ERR at most 128 keys can be used at one instant, and nothing was applied";
-
-// The kinds of command. None is given the command's name among its `args`. The first three run again after
-// each conflict, so they must change nothing but cells.
+// The kinds of command. None is given the command's name among its `args`. The first two run again after each
+// conflict, so they must change nothing but the cell.
 using OnCell = void (*)(Args args, Cell& cell, Reply& reply);
-using OnCells = void (*)(Args args, Cells& cells, Reply& reply);
-using Script = void (*)(Args args, Cells& cells, Session& session, Reply& reply);
+using Script = void (*)(Args args, Cell& cell, Session& session, Reply& reply);
 // These start when all earlier commands have been answered, and hold back later ones. A job may throw only
 // before it returns its task.
 using Local = void (*)(Args args, Session& session, Reply& reply);
 using Job = Task<> (*)(Args args, Session& session, Reply& reply);
 
-// An OnCell command with several keys runs on each of them. This says how their replies become one.
+// A command on several keys runs on each of them. This says how their replies become one.
 enum class Join : uint8_t {
   kNone,   // It takes one key.
   kArray,  // Of the replies.
   kCount,  // Of the keys that were present.
   kOk,     // It takes pairs of a key and a value.
 };
-
-// Where a command's keys are among its arguments.
-enum class Keys : uint8_t {
-  kNone,
-  kFirst,
-  kFirstTwo,
-  kAll,
-  kPairs,        // Keys and values take turns.
-  kCounted,      // A number, and then that many keys.
-  kAfterScript,  // A script, a number, and then that many keys.
-};
-
-constexpr Keys keys_to_join(Join join) {
-  if (join == Join::kNone) return Keys::kFirst;
-  return join == Join::kOk ? Keys::kPairs : Keys::kAll;
-}
 
 struct Command {
   enum Flags : uint8_t {
@@ -65,7 +44,7 @@ struct Command {
 
   Bytes name;
   int arity;  // As COMMAND reports it: words with the name, and negative for "at least".
-  std::variant<OnCell, OnCells, Script, Local, Job> run;
+  std::variant<OnCell, Script, Local, Job> run;
   unsigned flags = 0;
   Join join = Join::kNone;
 
@@ -75,14 +54,15 @@ struct Command {
   // Called whenever the command is refused. Clients carry on after errors, so a command that later ones rely
   // on must make those fail.
   void (*on_refused)(Args args, Session& session) = nullptr;
-  Keys keys = std::holds_alternative<OnCell>(run) ? keys_to_join(join) : Keys::kNone;
 
   bool has(Flags flag) const { return (flags & flag) != 0; }
   bool takes(size_t words) const {
     return arity < 0 ? std::cmp_greater_equal(words, -arity) : std::cmp_equal(words, arity);
   }
-  bool on_keys() const { return std::holds_alternative<OnCell>(run) || std::holds_alternative<OnCells>(run); }
+  bool on_keys() const { return std::holds_alternative<OnCell>(run); }
   bool is_script() const { return std::holds_alternative<Script>(run); }
+  // The first of its keys, if it has any. It must have been resolved with these arguments.
+  std::optional<Bytes> key_of(Args args) const;
   // How many of `args` belong to each key.
   size_t stride(Args args) const;
 };
@@ -94,14 +74,8 @@ constexpr Command writes(Bytes name, int arity, OnCell run) { return {name, arit
 constexpr Command accumulates(Bytes name, int arity, OnCell run) {
   return {name, arity, run, Command::kWrites | Command::kAccumulates};
 }
-constexpr Command relates(Bytes name, int arity, OnCells run, Keys keys, unsigned flags = 0) {
-  return {.name = name, .arity = arity, .run = run, .flags = flags, .keys = keys};
-}
 
 std::span<const Command> string_commands();
-std::span<const Command> hash_commands();
-std::span<const Command> set_commands();
-std::span<const Command> generic_commands();
 std::span<const Command> expiry_commands();
 std::span<const Command> keyspace_commands();
 std::span<const Command> multi_commands();
@@ -121,18 +95,8 @@ struct Envelope {
   std::optional<Bytes> id;
 };
 
-// The keys of one call, with any repeats: every `step`th of the words.
-struct KeyList {
-  Args words;
-  size_t step = 1;
-
-  size_t size() const { return words.size() / step; }
-  bool empty() const { return words.empty(); }
-  Bytes operator[](size_t index) const { return words[index * step]; }
-};
-
-// All the keys that a command names. It throws a Refusal only for arguments that resolve() refuses.
-KeyList keys_of(const Command& command, Args args);
+// The KEYS among the arguments of an EVAL. Throws a Refusal if their number is wrong.
+Args keys_of_script(Args args);
 
 // Finds the command that `words` name, and checks their number and the size of each key.
 const Command& resolve(Args words);
@@ -145,7 +109,7 @@ int64_t integer_argument(Bytes word);
 
 // Runs a command on one of its keys, and replies with its refusal if it throws one.
 void apply(const Command& command, Args args, Cell& cell, Reply& reply);
-// The same for the whole of a command that MULTI or a script may hold. The cells have its keys.
-void apply_whole(const Command& command, Args args, Cells& cells, Session& session, Reply& reply);
+// The same for the whole of a command that MULTI or a script may hold. If it has a key, that is the cell's.
+void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply);
 
 }  // namespace tessera::gateway

@@ -27,23 +27,18 @@ bool same_secret(Bytes offered, Bytes expected) {
   return crypto_verify_32(digest(offered).data(), digest(expected).data()) == 0;
 }
 
-void log_in(Session& session, Bytes name, Bytes password) {
-  const Settings& settings = session.shared.settings;
-  const auto listed = settings.users.find(name);
-  const User user =
-      listed != settings.users.end() ? listed->second : User{name == "default" ? settings.password : ""};
-  const bool is_right = same_secret(password, user.password) && !user.password.empty();
-  if (settings.needs_login() ? !is_right : name != "default") {
+void log_in(Session& session, Bytes user, Bytes password) {
+  const std::string& expected = session.shared.settings.password;
+  if (user != "default" || (!expected.empty() && !same_secret(password, expected))) {
     ++session.shared.wrong_passwords;
     throw Refusal("WRONGPASS invalid username-password pair or user is disabled.");
   }
   session.authenticated = true;
-  session.rights = user.rights;
 }
 
 void auth(Args args, Session& session, Reply& reply) {
   if (args.size() > 2) throw Refusal(kSyntaxError);
-  if (args.size() == 1 && !session.shared.settings.needs_login()) {
+  if (args.size() == 1 && session.shared.settings.password.empty()) {
     // Clients match this text, to carry on without the password.
     throw Refusal(
         "ERR AUTH <password> called without any password configured for the default user. "
@@ -112,7 +107,7 @@ void quit(Args /*args*/, Session& session, Reply& reply) {
 
 void reset(Args /*args*/, Session& session, Reply& reply) {
   session.protocol = Protocol::kResp2;
-  session.authenticated = !session.shared.settings.needs_login();
+  session.authenticated = session.shared.settings.password.empty();
   session.name.clear();
   session.other_database = session.never_resends = false;
   session.multi.clear();
@@ -160,12 +155,10 @@ void describe(const Command* command, Reply& reply) {
   reply.array(on_keys ? 1 : 0);
   if (on_keys) reply.status(command->has(Command::kWrites) ? "write" : "readonly");
   // The first key's position, the last's, and the step.
-  const Keys keys = command->keys;
-  const int first = keys != Keys::kNone && keys <= Keys::kPairs ? 1 : 0;
-  const int last = keys == Keys::kFirstTwo ? 2 : first;
+  const int first = on_keys ? 1 : 0;
   reply.integer(first);
-  reply.integer(keys == Keys::kAll || keys == Keys::kPairs ? -1 : last);
-  reply.integer(keys == Keys::kPairs ? 2 : first);
+  reply.integer(command->join == Join::kNone ? first : -1);
+  reply.integer(command->join == Join::kOk ? 2 : first);
   // Access categories, tips, key specifications and subcommands.
   for (int i = 0; i < 4; ++i) reply.array(0);
 }

@@ -1,12 +1,12 @@
 // The commands that walk the keys.
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <deque>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "client/read/scan.h"
-#include "gateway/command/scan_options.h"
 #include "gateway/resp/text.h"
 #include "gateway/session.h"
 
@@ -17,7 +17,13 @@ namespace {
 constexpr uint32_t kLeastPageKeys = 256;
 constexpr uint32_t kMaxPageKeys = 4096;
 constexpr uint32_t kWalkedPageKeys = 1024;
+constexpr size_t kMaxPatternBytes = 1024;
 constexpr size_t kBytesPerListedKey = 64;  // In a hash set.
+
+std::string pattern_argument(Bytes word) {
+  if (word.size() > kMaxPatternBytes) throw Refusal("ERR a pattern may have at most 1024 bytes");
+  return std::string(word);
+}
 
 std::span<const tessera_entry> entries(const tessera_result& page) {
   return {page.entries, page.entry_count};
@@ -29,8 +35,8 @@ class Matches {
   explicit Matches(Session& session)
       : session_(session), charge_(session.memory), listed_charge_(session.memory) {}
 
-  // Returns false if they have become too many. For a `type`, the page must have values.
-  bool add(const tessera_result& page, Bytes pattern, Bytes type = {}) {
+  // Returns false if they have become too many.
+  bool add(const tessera_result& page, Bytes pattern) {
     if (std::exchange(shard_, page.counter) != page.counter) std::exchange(listed_, {});
     Charge charge(session_.memory);
     std::string& text = pages_.emplace_back();
@@ -39,7 +45,6 @@ class Matches {
     for (const tessera_entry& entry : entries(page)) {
       const Bytes key = view_of(entry.key);
       if (!glob_matches(pattern, key) || listed_.contains(key) || ends.contains(key)) continue;
-      if (!type.empty() && type_name(typed_value(key, view_of(entry.value)).type) != type) continue;
       reply.bulk(key);
       ends.emplace(key, text.size() - 2);
     }
@@ -76,7 +81,7 @@ class Matches {
   size_t count_ = 0;
 };
 
-// Pages through the user's keys, leaving out some that lack a prefix.
+// Pages through every key with a prefix.
 class Walk {
  public:
   // One that only reads ends early when the connection does. Each retry of a client that times out would
@@ -84,7 +89,7 @@ class Walk {
   enum class Use : uint8_t { kReads, kWrites };
 
   Walk(Session& session, Bytes prefix, Use use = Use::kReads)
-      : session_(session), prefix_(session.rights.narrow(prefix)), use_(use) {}
+      : session_(session), prefix_(prefix), use_(use) {}
 
   // False at the end, or when there is an error().
   Task<bool> next() {
@@ -109,24 +114,53 @@ class Walk {
   std::string error_;
 };
 
+struct ScanOptions {
+  uint64_t cursor = 0;
+  uint32_t count = kLeastPageKeys;
+  std::string pattern = "*";
+  bool wants_strings = true;
+};
+
 Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
   const tessera_result page = co_await session.channel.ask(
-      Request::scan(session.rights.narrow(glob_prefix(options.pattern)), options.cursor)
-          .count(std::clamp<int64_t>(options.count, kLeastPageKeys, kMaxPageKeys))
-          .with_values(!options.type.empty()));
+      Request::scan(glob_prefix(options.pattern), options.cursor).count(options.count));
   if (failed(page.status)) {
     reply.error(error_for(page));
     co_return;
   }
   Matches matches(session);
-  matches.add(page, options.pattern, options.type);
+  if (options.wants_strings) matches.add(page, options.pattern);
   std::string start = "*2\r\n";
   Reply(start, Protocol::kResp2).bulk(std::to_string(page.cursor));
   matches.send(reply, std::move(start));
 }
 
+bool is_string_type(Bytes name) {
+  if (is(name, "string")) return true;
+  for (const Bytes other : {"list", "set", "zset", "hash", "stream"}) {
+    if (is(name, other)) return false;
+  }
+  throw Refusal("ERR unknown type name '" + excerpt(name) + "'");
+}
+
 Task<> scan(Args args, Session& session, Reply& reply) {
-  return scan_page(ScanOptions(ScanOptions::Of::kKeys, args), session, reply);
+  ScanOptions options;
+  const Bytes cursor = args[0];
+  const auto [stop, error] = std::from_chars(cursor.data(), cursor.data() + cursor.size(), options.cursor);
+  if (error != std::errc{} || stop != cursor.data() + cursor.size()) throw Refusal("ERR invalid cursor");
+  if (args.size() % 2 == 0) throw Refusal(kSyntaxError);
+  for (size_t i = 1; i < args.size(); i += 2) {
+    if (is(args[i], "match")) {
+      options.pattern = pattern_argument(args[i + 1]);
+    } else if (is(args[i], "count") && integer_argument(args[i + 1]) > 0) {
+      options.count = std::clamp<int64_t>(integer_argument(args[i + 1]), kLeastPageKeys, kMaxPageKeys);
+    } else if (is(args[i], "type")) {
+      options.wants_strings = is_string_type(args[i + 1]);
+    } else {
+      throw Refusal(kSyntaxError);
+    }
+  }
+  return scan_page(std::move(options), session, reply);
 }
 
 Task<> list_keys(std::string pattern, Session& session, Reply& reply) {

@@ -1,10 +1,11 @@
 // The commands on strings.
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "gateway/command/command.h"
 #include "gateway/command/expiry.h"
-#include "gateway/command/numbers.h"
+#include "gateway/resp/text.h"
 
 namespace tessera::gateway {
 namespace {
@@ -95,10 +96,6 @@ void get(Args /*args*/, Cell& cell, Reply& reply) {
   }
 }
 
-void get_if_string(Args args, Cell& cell, Reply& reply) {
-  cell.holds(ValueType::kString) ? get(args, cell, reply) : reply.null();
-}
-
 template <ParseAssignment Parse>
 void set(Args args, Cell& cell, Reply& reply) {
   const Assignment assignment = Parse(args, cell.now_ms());
@@ -123,7 +120,6 @@ template <ParseAssignment Parse>
 bool blind_set(Args args, int64_t now_ms, tessera_request& request) {
   const Assignment assignment = Parse(args, now_ms);
   if (assignment.guard != Guard::kNone || assignment.return_old || assignment.keep_expiry) return false;
-  if (!is_stored_bare(args[0], ValueType::kString, assignment.value)) return false;
   request.op = TESSERA_PUT;
   request.value = c_bytes(assignment.value);
   if (assignment.expires_at_ms == 0) return true;
@@ -138,12 +134,11 @@ void setnx(Args args, Cell& cell, Reply& reply) {
   if (!cell.present()) cell.point_at(args[1]);
 }
 
-void msetnx(Args args, Cells& cells, Reply& reply) {
-  for (size_t i = 0; i < args.size(); i += 2) {
-    if (cells[args[i]].present()) return reply.integer(0);
-  }
-  for (size_t i = 0; i < args.size(); i += 2) cells[args[i]].point_at(args[i + 1]);
-  reply.integer(1);
+void msetnx(Args args, Cell& cell, Reply& reply) {
+  if (args.size() % 2 != 0) throw wrong_arity("msetnx");
+  if (args.size() > 2)
+    throw Refusal("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
+  setnx(args, cell, reply);
 }
 
 void getdel(Args args, Cell& cell, Reply& reply) {
@@ -178,15 +173,25 @@ void remove_if(Guard guard, Bytes operand, Cell& cell, Reply& reply) {
   reply.integer(removing ? 1 : 0);
 }
 
+void del(Args /*args*/, Cell& cell, Reply& reply) { remove_if(Guard::kNone, {}, cell, reply); }
+
+bool blind_del(Args /*args*/, int64_t /*now_ms*/, tessera_request& request) {
+  request.op = TESSERA_DELETE;
+  return true;
+}
+
 void delifeq(Args args, Cell& cell, Reply& reply) { remove_if(Guard::kEqual, args[1], cell, reply); }
 
 void delex(Args args, Cell& cell, Reply& reply) {
-  if (args.size() == 1) return remove_if(Guard::kNone, {}, cell, reply);
+  if (args.size() == 1) return del(args, cell, reply);
   if (args.size() != 3) throw wrong_arity("delex");
   const std::optional<Guard> guard = comparison(args[1]);
   if (!guard) throw Refusal("ERR DELEX supports only IFEQ and IFNE");
   remove_if(*guard, args[2], cell, reply);
 }
+
+void exists(Args /*args*/, Cell& cell, Reply& reply) { reply.integer(cell.present() ? 1 : 0); }
+void type(Args /*args*/, Cell& cell, Reply& reply) { reply.status(cell.present() ? "string" : "none"); }
 
 void length(Args /*args*/, Cell& cell, Reply& reply) {
   reply.integer(static_cast<int64_t>(cell.value().size()));
@@ -227,7 +232,9 @@ void getrange(Args args, Cell& cell, Reply& reply) {
 }
 
 void add(int64_t delta, Cell& cell, Reply& reply) {
-  const int64_t sum = integer_sum(cell.present() ? integer_argument(cell.value()) : 0, delta);
+  int64_t sum = 0;
+  if (__builtin_add_overflow(cell.present() ? integer_argument(cell.value()) : 0, delta, &sum))
+    throw Refusal("ERR increment or decrement would overflow");
   cell.assign(std::to_string(sum));
   reply.integer(sum);
 }
@@ -243,8 +250,12 @@ void decrby(Args args, Cell& cell, Reply& reply) {
 }
 
 void incrbyfloat(Args args, Cell& cell, Reply& reply) {
-  const long double current = cell.present() ? float_argument(cell.value()) : 0;
-  cell.assign(float_sum(current, float_argument(args[1])));
+  const std::optional<long double> current = cell.present() ? parse_float(cell.value()) : 0;
+  const std::optional<long double> delta = parse_float(args[1]);
+  if (!current || !delta) throw Refusal("ERR value is not a valid float");
+  const long double sum = *current + *delta;
+  if (!std::isfinite(sum)) throw Refusal("ERR increment would produce NaN or Infinity");
+  cell.assign(format_float(sum));
   reply.bulk(cell.value());
 }
 
@@ -252,6 +263,8 @@ template <ParseAssignment Parse>
 constexpr Command assigns(Bytes name, int arity, Join join = Join::kNone) {
   return {name, arity, set<Parse>, Command::kWrites, join, blind_set<Parse>};
 }
+
+constexpr Command deletes(Bytes name) { return {name, -2, del, Command::kWrites, Join::kCount, blind_del}; }
 
 constexpr auto kCommands = std::to_array<Command>({
     reads("get", 2, get),
@@ -274,9 +287,13 @@ constexpr auto kCommands = std::to_array<Command>({
     accumulates("incrby", 3, incrby),
     accumulates("decrby", 3, decrby),
     accumulates("incrbyfloat", 3, incrbyfloat),
-    reads("mget", -2, get_if_string, Join::kArray),
+    reads("type", 2, type),
+    reads("mget", -2, get, Join::kArray),
+    reads("exists", -2, exists, Join::kCount),
     assigns<parse_set>("mset", -3, Join::kOk),
-    relates("msetnx", -3, msetnx, Keys::kPairs, Command::kWrites),
+    writes("msetnx", -3, msetnx),
+    deletes("del"),
+    deletes("unlink"),
 });
 
 }  // namespace

@@ -27,9 +27,11 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   if (shedding_) return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
   const uint32_t left_ms = shared_.settings.timeout_ms - static_cast<uint32_t>(waited / 1ms);
   request.timeout_ms = request.op == TESSERA_SYNC ? std::min(request.timeout_ms, left_ms) : left_ms;
-  if (request.transaction != nullptr) note_write(view_of(request.steps->key));
-  if (request.op == TESSERA_PUT || request.op == TESSERA_DELETE || request.op == TESSERA_UPDATE)
-    note_write(view_of(request.key));
+  if (request.op != TESSERA_GET && request.op != TESSERA_SCAN && request.op != TESSERA_MARK &&
+      request.op != TESSERA_SYNC) {
+    last_written_ = view_of(request.key);
+    if (!std::exchange(keeps_mark_, true)) loss_mark_ = backend_.client().stats().loss_mark;
+  }
   const tessera_status status = backend_.submit(request, waiter);
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
@@ -38,11 +40,6 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   busy_since_.reset();
   place_.unlink();
   return status == TESSERA_OK ? status : refuse(status, backend_.client().last_error());
-}
-
-void Channel::note_write(Bytes key) {
-  last_written_ = key;
-  if (!std::exchange(keeps_mark_, true)) loss_mark_ = backend_.client().stats().loss_mark;
 }
 
 // By the timer alone, it would always come after pipelines that refill the room that they have just made.

@@ -34,8 +34,6 @@ class Channel {
   bool shedding() const { return shedding_; }
   void caught_up();
 
-  // submit() calls this with a write's first key. A transaction's function may then name one that it changes.
-  void note_write(Bytes key);
   // Waits until the connection's writes are on disk, for no longer than the gateway's timeout.
   Task<tessera_result> sync_writes(uint32_t timeout_ms);
 

@@ -17,7 +17,7 @@ class RedisOrder final : public Order {
     // it.
     if (!command.has(Command::kWrites)) return !latest.batch.writes() && !queue.front()->done && !rereading_;
     return latest.batch.writes() && latest.whole && command.stride(args) == args.size() &&
-           latest.batch.key() == keys_of(command, args)[0];
+           latest.batch.key() == command.key_of(args);
   }
 
   Admission admit(Operation& operation, tessera_request& request, const Operations& queue) override {

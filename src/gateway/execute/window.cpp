@@ -78,7 +78,7 @@ bool Window::start_key(const Command& command, Args args, bool last) {
   operation->last = last;
   operation->whole = last && next_arg_ == 0;
   operation->args.assign(args);
-  operation->batch.reset(session_, Batch::Form::kOneKey);
+  operation->batch.reset(session_, Batch::Form::kLone);
   operation->batch.add({&command, operation->args.view()});
   operation->arrival = arrival_;
   operation->follower = nullptr;

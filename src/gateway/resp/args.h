@@ -1,7 +1,6 @@
 // The words of a command, as a view and as a copy.
 #pragma once
 
-#include <algorithm>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,10 +27,6 @@ class Args {
     size_t bytes = 0;
     for (const Slice& slice : slices_) bytes += slice.size;
     return bytes;
-  }
-  bool contains(Bytes word) const {
-    return std::ranges::any_of(slices_,
-                               [&](Slice slice) { return Bytes(base_ + slice.offset, slice.size) == word; });
   }
   Args from(size_t first, size_t count = std::dynamic_extent) const {
     return {base_, slices_.subspan(first, count)};

@@ -1,7 +1,6 @@
 // Writes replies in RESP2 or RESP3.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "gateway/memory.h"
@@ -30,7 +29,6 @@ class Reply {
   void integer(int64_t value) { number(':', value); }
   void bulk(Bytes value);
   void null() { raw(protocol_ == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"); }
-  void bulk_or_null(std::optional<Bytes> value) { value ? bulk(*value) : null(); }
   void null_array() { raw(protocol_ == Protocol::kResp3 ? "_\r\n" : "*-1\r\n"); }
   void array(size_t count) { number('*', static_cast<int64_t>(count)); }
   void map(size_t pairs);

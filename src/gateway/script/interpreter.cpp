@@ -30,7 +30,7 @@ void check_header(Bytes header) {
   std::istringstream words{std::string(header)};
   std::string word;
   if (words >> word && word != "#!lua")
-    throw Refusal("ERR Could not find scripting engine '" + excerpt(word.substr(2)) + "'");
+    throw Refusal("ERR Unexpected engine in script shebang: " + excerpt(word));
   while (words >> word) {
     if (!word.starts_with("flags=")) throw Refusal("ERR Unknown lua shebang option: " + excerpt(word));
     std::istringstream flags(word.substr(word.find('=') + 1));
@@ -216,16 +216,12 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
     throw Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   const Args args = words.view().from(1);
-  const KeyList keys = keys_of(command, args);
-  for (size_t i = 0; i < keys.size(); ++i) {
-    // No Refusal, because a script that caught it would go on as if the key were not there.
-    if (!invocation_->keys.contains(keys[i]))
-      throw Overrun("ERR a script may use only the keys that it is given in KEYS, and nothing was applied");
-  }
-  Cells& cells = invocation_->cells;
-  apply_whole(command, args, cells, invocation_->session, reply);
-  for (size_t i = 0; i < keys.size(); ++i) cells[keys[i]].own_value();
-  cells.check_memory();
+  const Args keys = invocation_->keys;
+  // No Refusal, because a script that caught it would go on as if the other key were not there.
+  if (command.on_keys() && (keys.empty() || args[0] != keys[0] || command.stride(args) != args.size()))
+    throw Overrun("ERR a script may use only the one key that it is given in KEYS, and nothing was applied");
+  apply_whole(command, args, invocation_->cell, invocation_->session, reply);
+  invocation_->cell.own_value();
 }
 
 int Interpreter::choose_protocol(lua_State* state) {

@@ -21,10 +21,10 @@ class Interpreter {
   struct Invocation {
     Bytes sha1;
     Bytes source;
-    Args keys;
+    Args keys;  // They are all the same.
     Args arguments;
     bool read_only = false;
-    Cells& cells;  // They have those keys.
+    Cell& cell;  // Of the key, if there is one.
     Session& session;
   };
 
@@ -36,7 +36,7 @@ class Interpreter {
   void trim();
   // Throws a Refusal if the script does not compile.
   void compile(Bytes sha1, Bytes source);
-  // The same, and then runs it. Throws an Overrun if it passes a limit, or uses a key that it was not given.
+  // The same, and then runs it. Throws an Overrun if it passes a limit, or uses another key.
   void run(const Invocation& invocation, Reply& reply);
 
  private:

@@ -34,18 +34,16 @@ class LogFolder {
   // While the log holds more than this, writers wait for folding.
   void set_room(uint64_t bytes) { room_ = bytes; }
   // The next poll tells the writers. See LogSigns.
-  void pace_inserts(Duration pace);
+  void set_insert_pace(Duration pace) { insert_pace_ = pace; }
   // Whether folds must log notes, and leave earlier ones in the log. No fold may be under way.
   void set_keeps_notes(bool keeps);
   // A chunk that is closed on the home is folded only once this allows it. Each poll asks again.
-  void set_gate(std::function<bool(ChunkEntry, uint32_t head)> may_fold) { may_fold_ = std::move(may_fold); }
+  void set_gate(std::function<bool(ChunkEntry)> may_fold) { may_fold_ = std::move(may_fold); }
   // No chunk is freed while somebody else holds this.
   AsyncMutex& freeing() { return freeing_; }
   bool paces_writers() const { return signs_.pace_us > 0; }
-  // In chunks, open or closed, on the home.
+  // In chunks, open or closed, on one copy.
   uint64_t log_bytes() const { return log_bytes_; }
-  // The same on the fullest standby, as of the last poll. A failover may replay what the home never got.
-  uint64_t standby_bytes() const { return standby_bytes_; }
   // The bytes of all chunks that it has seen taken. Those that outlast an epoch count again.
   uint64_t taken_in_all() const { return taken_in_all_; }
   Time last_write() const { return last_write_; }
@@ -63,10 +61,7 @@ class LogFolder {
     Scratch scratch;
     std::vector<Candidate> records;
     std::vector<RecordAddress> notes;
-    uint64_t skipped_frames = 0;
-    uint64_t skipped_bytes = 0;
-    bool skips_dead_frames = false;  // Its last fold found enough of them.
-    bool whole = true;               // No damage has been seen among the frames.
+    bool whole = true;  // No damage has been seen among the frames.
   };
 
   std::vector<uint32_t> choose_chunks(bool has_hands);
@@ -87,13 +82,12 @@ class LogFolder {
   Task<bool> watch_home();
   uint64_t free_bytes() const;
   void pace_writers();
-  void publish_paces(std::array<uint64_t, 2> paces);
   uint64_t chunk_bytes(uint32_t head) const;
   const Watch& home() const { return watches_.at(owner_.home().salt); }
 
   ShardOwner& owner_;
   SegmentTable& segments_;
-  std::function<bool(ChunkEntry, uint32_t head)> may_fold_;
+  std::function<bool(ChunkEntry)> may_fold_;
   AsyncMutex freeing_{owner_.env()};
   Share own_share_;
   std::vector<Share> shares_of_hands_;
@@ -103,9 +97,9 @@ class LogFolder {
   std::vector<uint32_t> closed_;            // The home's closed chunks, the oldest last.
   std::map<uint64_t, Time> put_off_until_;  // By the nonce of a chunk that cannot be folded yet.
   uint64_t log_bytes_ = 0;
-  uint64_t standby_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
   uint64_t room_ = ~uint64_t{0};
+  Duration insert_pace_{};
   bool urgent_ = false;
   bool keeps_notes_ = false;
   std::vector<SlotAt> to_note_;           // What the fold under way has saved in the checkpoints.

@@ -8,8 +8,6 @@ namespace {
 
 // Each repair takes several round trips, so a read ends early after this long.
 constexpr Duration kRepairTime = 50ms;
-// A part has left the caches by the time that it is checked.
-constexpr uint64_t kFetchAhead = 6 * kKiB;
 
 uint64_t largest_record(const Geometry& geometry) {
   return largest_frame(geometry.max_value_bytes, geometry.max_request_ids);
@@ -94,9 +92,7 @@ Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch
   Result result = Result::kRead;
   const Time until = owner_.env().now() + kRepairTime;
   bool in_time = true;
-  for (uint64_t fetched = next_; next_ < end && in_time;) {
-    for (fetched = std::max(fetched, next_); fetched < std::min(next_ + kFetchAhead, end); fetched += 64)
-      __builtin_prefetch(&part_[fetched - start_]);
+  while (next_ < end && in_time) {
     uint64_t size = measure(segment);
     if (size == 0 && !is_last && next_ > first && may_end_past_part()) break;
     if (size == 0 && (!searching_ || seems_to_start_record())) {

@@ -7,14 +7,6 @@
 #include "keeper/space/placement.h"
 
 namespace tessera {
-namespace {
-
-constexpr uint64_t kCellsAtOnce = 128;  // The largest slice of SpareLinks.
-constexpr size_t kRecordsAhead = 2;
-
-void prefetch_record(Bytes bytes) { pool::prefetch(bytes.data(), std::min(bytes.size(), 2 * kKiB)); }
-
-}  // namespace
 
 Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> candidates, Hand* hand) {
   const Result result = co_await copy_and_publish(candidates, hand);
@@ -37,7 +29,6 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
   moves.clear();
   expired_.clear();
   pending_.clear();
-  dead_bytes_ = 0;
   const int64_t wall_ms = on.cluster_ms();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
@@ -49,7 +40,6 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
       on.suspect_slots().insert(index);
       return Result::kDamagedSlot;
     }
-    if (live.version() != header.version) dead_bytes_ += bytes.size();
     // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
     if (live.version() != header.version || (live.lost() && !in_log(owner_.geometry(), address))) continue;
     if (!live.full()) {
@@ -137,15 +127,11 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
 }
 
-// Padding is garbage. If it came near the share for which an idle shard cleans a segment, each cleaning would
-// call for the next.
 void StripeWriter::hold_back(std::vector<Move>& moves) {
-  constexpr uint64_t kBytesForOneOfPadding = 128;
-  const uint32_t k = std::max(widest_k(owner_.view(), extents_.free_extents()), 1U);
-  const uint64_t stripe_bytes = uint64_t{k} * owner_.geometry().cell_bytes;
   uint64_t bytes = 0;
   for (const Move& move : moves) bytes += move.bytes.size();
-  for (; round_up(bytes, stripe_bytes) - bytes > bytes / kBytesForOneOfPadding; moves.pop_back()) {
+  for (const uint64_t whole = bytes - (bytes % owner_.geometry().stripe_bytes()); bytes > whole;
+       moves.pop_back()) {
     if (moves.back().bytes.empty()) return;
     held_back_->push_back({moves.back().bytes, moves.back().old_address});
     bytes -= moves.back().bytes.size();
@@ -268,8 +254,10 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves, Ha
     const std::span<Move> taken = moves.first(count);
     give_addresses(*run, taken);
     const Segment segment = run->state->segment;
-    const bool sent = co_await run_on(
-        hand, owner_, [&](ShardOwner& on) { return pack_and_send(on, segment, *run, taken); });
+    const bool sent = co_await run_on(hand, owner_, [&](ShardOwner& on) {
+      pack(on, segment, *run, taken);
+      return send_stripes(on, segment, *run);
+    });
     if (!co_await tail_->finish(*run, sent)) co_return Result::kInterrupted;
     owner_.count(moved_bytes_, size);
     moves = moves.subspan(count);
@@ -287,54 +275,36 @@ void StripeWriter::give_addresses(const SegmentTail::Run& run, std::span<Move> m
   }
 }
 
-// A stripe's parity is computed as soon as it is full, while it is still cached. Stripes that leave in slices
-// anyway are packed a few at a time, in memory that stays cached too.
-Task<bool> StripeWriter::pack_and_send(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
-                                       std::span<const Move> moves) {
-  const uint64_t cell_bytes = on.geometry().cell_bytes;
-  const uint64_t stripe_bytes = segment.k * cell_bytes;
-  const uint64_t parity_bytes = on.geometry().m * cell_bytes;
-  const uint64_t at_once = on.env().now() < gives_way_until_
-                               ? std::min<uint64_t>(kCellsAtOnce / segment.columns.size(), run.stripes)
-                               : run.stripes;
-  uint64_t largest = 0;
-  for (const Move& move : moves) largest = std::max(largest, move.bytes.size());
-  data_ = data_room_.resize((at_once * stripe_bytes) + largest);
-  parity_ = parity_room_.resize(at_once * parity_bytes);
+// A stripe's parity is computed as soon as it is full, while it is still cached.
+void StripeWriter::pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
+                        std::span<const Move> moves) {
+  const Geometry& geometry = on.geometry();
+  const uint64_t stripe_bytes = segment.stripe_bytes(geometry);
+  const uint64_t parity_bytes = geometry.m * geometry.cell_bytes;
+  data_ = data_room_.resize(run.stripes * stripe_bytes);
+  parity_ = parity_room_.resize(run.stripes * parity_bytes);
+  ErasureCode& code = on.reader().code(segment);
+  uint64_t encoded = 0;
+  const auto encode_up_to = [&](uint64_t end) {
+    for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
+      code.encode_stripe(geometry.cell_bytes, &data_[encoded * stripe_bytes],
+                         &parity_[encoded * parity_bytes]);
+  };
 
   uint64_t offset = 0;
-  for (const uint32_t last = run.first + run.stripes; run.first < last; run.first += run.stripes) {
-    run.stripes = static_cast<uint32_t>(std::min<uint64_t>(at_once, last - run.first));
-    const uint64_t size = run.stripes * stripe_bytes;
-    ErasureCode& code = on.reader().code(segment);
-    uint64_t encoded = 0;
-    const auto encode_up_to = [&](uint64_t end) {
-      for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
-        code.encode_stripe(cell_bytes, &data_[encoded * stripe_bytes], &parity_[encoded * parity_bytes]);
-    };
-    for (; !moves.empty() && offset < size; moves = moves.subspan(1)) {
-      if (moves.size() > kRecordsAhead) prefetch_record(moves[kRecordsAhead].bytes);
-      const Move& move = moves.front();
-      if (move.bytes.empty()) continue;
-      // No checksum covers the zeros behind a record, so they are not copied.
-      const Bytes record = move.bytes.substr(0, RecordCodec::peek_size(move.bytes.data()));
-      std::fill_n(append(&data_[offset], record), move.bytes.size() - record.size(), 0);
-      if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
-      offset += move.bytes.size();
-      encode_up_to(std::min(offset, size));
-    }
-    if (offset < size) {
-      std::ranges::fill(data_.subspan(offset, size - offset), 0);
-      store(&data_[offset], on.codec().padding_mark((run.first * stripe_bytes) + offset));
-      offset = size;
-    }
-    encode_up_to(size);
-    if (!co_await send_stripes(on, segment, run)) co_return false;
-    // The rest of a record that did not fit.
-    offset -= size;
-    std::memmove(data_.data(), data_.data() + size, offset);
+  for (const Move& move : moves) {
+    if (move.bytes.empty()) continue;
+    // No checksum covers the zeros behind a record, so they are not copied.
+    const Bytes record = move.bytes.substr(0, RecordCodec::peek_size(move.bytes.data()));
+    std::fill_n(append(&data_[offset], record), move.bytes.size() - record.size(), 0);
+    if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
+    offset += move.bytes.size();
+    encode_up_to(offset);
   }
-  co_return true;
+  std::ranges::fill(data_.subspan(offset), 0);
+  if (offset < data_.size())
+    store(&data_[offset], on.codec().padding_mark((run.first * stripe_bytes) + offset));
+  encode_up_to(data_.size());
 }
 
 Task<bool> StripeWriter::send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run) {

@@ -1,5 +1,4 @@
 #include "sim/backup.h"
-#include "sim/splits.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -96,61 +95,16 @@ void a_backup_dies_in_its_pause(Stage& stage) {
   expect(stage.world.now() - asked < 350ms, "the shard goes on by itself");
 }
 
-void a_shard_splits_between_backups(Stage& stage) {
-  stage.put_some();
-  BackupProcess backup(stage.network.add_machine("b0:1"), stage.with_addresses());
-  for (int backups = 0; stage.views().size() < 2; ++backups) {
-    expect(backups < 40, "backups leave the split its turn");
-    backup.start();
-    stage.await("the backup is taken", [&] { return backup.is_taken(); });
-    expect(keys_of({&backup}).size() == 12, "it has every key");
-    backup.kill();
-    if (backups == 0) ask_for_shards(stage, 2);
-  }
-  until_split(stage, 2);
-}
-
-void a_backup_finds_a_shard_lost_while_it_rings_at_another(Stage& stage) {
-  const ShardId lost{1};
-  stage.waive_quorum();
-  for (const std::string& address : stage.copy_servers(lost)) {
-    stage.server(address).kill();
-    stage.server(address).start();
-  }
-  stage.await("the shard is stranded", [&] { return stage.views().at(lost).stranded; });
-  BackupProcess backup(stage.network.add_machine("b0:1"), stage.with_addresses());
-  stage.hold(stage.keeper(), backup);
-  backup.start();
-  stage.world.run_for(500ms);
-  for (int delays = 0; delays < 8; ++delays) {
-    stage.hold(stage.home(), backup);
-    stage.world.run_for(250ms);
-    stage.release(stage.home(), backup);
-    stage.world.run_for(20ms);
-  }
-  expect(backup.lost_shard == lost && !backup.is_taken(), "the backup reports the loss");
-  backup.kill();
-  stage.release(stage.keeper(), backup);
-  stage.accept_loss();
-  stage.await_whole();
-}
-
 }  // namespace
 
 std::vector<Story> backup_stories() {
   return {
-      {"ABackupFindsAShardLostWhileItRingsAtAnother", a_backup_finds_a_shard_lost_while_it_rings_at_another,
-       kApart},
       {"OneShardIsLateForABackupsInstant",
        one_shard_is_late_for_the_instant,
        kApart,
        {"instant_awaits_no_shard"}},
       {"ABackupOutlastsFaultsInItsPause", a_backup_outlasts_faults_in_its_pause, kApart},
       {"ABackupDiesInItsPause", a_backup_dies_in_its_pause},
-      {"AShardSplitsBetweenBackups",
-       a_shard_splits_between_backups,
-       {.fold_age_ms = 10, .slots = 256, .part_slots = 64, .most_splits = 1},
-       {"backups_leave_no_gap"}},
   };
 }
 

@@ -41,38 +41,6 @@ void folds_run_between_the_steps_of_an_index_copy(Stage& stage) {
   expect(folds_during_a_copy > 0, "folding goes on while the index is copied");
 }
 
-// A segment is cleaned in many parts, and a record is longer than a stripe.
-void cleaning_in_small_parts_comes_to_an_end(Stage& stage) {
-  stage.must_reach("segment cleaned");
-  ClientProcess& client = stage.client();
-  for (uint64_t put = 0; put < 300; ++put)
-    stage.put(client, item(stage.world.dice.below(300)), std::string(500 + stage.world.dice.below(100), 'v'));
-  stage.until_folded();
-  stage.world.run_for(3s);
-  bool cleans = false;
-  const ProbeWatch watch([&](std::string_view name) { cleans = cleans || name == "segment cleaned"; });
-  stage.world.run_for(1s);
-  expect(!cleans, "an idle shard stops cleaning");
-}
-
-void a_fold_reads_few_dead_frames(Stage& stage) {
-  stage.must_reach("dead frame skipped");
-  ClientProcess& client = stage.client();
-  constexpr uint64_t kPuts = 600;
-  const Machine* standby = &stage.standby().machine;
-  uint64_t read = 0;
-  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
-    if (&from == standby && &to == &stage.keeper().machine) read += std::ranges::count(bytes, '.');
-  };
-  for (uint64_t put = 0; put < kPuts; ++put)
-    stage.put(client, item(put % 20 == 0 ? put : 1 + (put % 3)), fmt::format("{:.<500}", put));
-  stage.until_folded();
-  stage.network.on_send = nullptr;
-  expect(read < kPuts * 500 / 3, "a fold leaves most overwritten values unread");
-  stage.home().kill();
-  stage.until_failover();
-}
-
 // Most of the votes are with servers that hold nothing, so only the keeper's commits are held up.
 void withhold_quorum(Stage& stage, bool withholds) {
   for (const ServerProcess& server : stage.servers) {
@@ -235,7 +203,6 @@ void writers_outgrow_the_log_and_leave(Stage& stage) {
   await_rest(stage);
 }
 
-template <int kGapMs>
 void data_needs_the_room_of_a_grown_log(Stage& stage) {
   const std::array writers{&stage.client(), &stage.client()};
   write_until_the_log_has_grown(stage, writers, 400, 30ms);
@@ -243,7 +210,7 @@ void data_needs_the_room_of_a_grown_log(Stage& stage) {
   for (int key = 0;
        stage.finish(stage.start(*writers[0], putting(std::to_string(key), value))).status != TESSERA_FULL;
        ++key)
-    stage.world.run_for(kGapMs * 1ms);
+    stage.world.run_for(15ms);
   stage.world.run_for(5s);
   const Report total = stage.await_whole().total;
   expect(stage.view().log_doublings == 0 && total.live_bytes * 100 >= total.usable_bytes * 97,
@@ -254,21 +221,11 @@ void data_needs_the_room_of_a_grown_log(Stage& stage) {
 
 std::vector<Story> scheduler_stories() {
   constexpr Stage::Cast kRoomy{.slots = 256, .log_unit_bytes = 128, .spare_voters = 5};
-  constexpr Stage::Cast kSmall{.servers = 4,
-                               .fold_age_ms = 100,
-                               .open_chunk_ms = 600,
-                               .max_segments = 256,
-                               .region_bytes = 320 * kKiB,
-                               .most_log_doublings = 2};
   return {
       {"FoldsRunBetweenTheStepsOfAnIndexCopy",
        folds_run_between_the_steps_of_an_index_copy,
        {.fold_age_ms = 1, .slots = 512, .log_bytes = 32 * kKiB},
        {"copy_beside_fold"}},
-      {"AFoldReadsFewDeadFrames",
-       a_fold_reads_few_dead_frames,
-       {.log_bytes = 128 * kKiB, .log_unit_bytes = 4 * kKiB},
-       {}},
       {"AHomeCrashesBehindAFillingLog", a_home_is_lost_behind_a_filling_log<true>, kRoomy, {}},
       {"AHomeIsPausedBehindAFillingLog", a_home_is_lost_behind_a_filling_log<false>, kRoomy, {}},
       {"TheHeirFoldsAndCrashesAndThePausedHomeWakes",
@@ -287,15 +244,6 @@ std::vector<Story> scheduler_stories() {
        keys_of_an_earlier_keeper_expire_beside_a_stream_of_others,
        {.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 512},
        {}},
-      {"CleaningInSmallPartsComesToAnEnd",
-       cleaning_in_small_parts_comes_to_an_end,
-       {.k = 4,
-        .servers = 6,
-        .fold_age_ms = 10,
-        .open_chunk_ms = 150,
-        .slots = 512,
-        .extent_bytes = 16 * kKiB},
-       {}},
       {"ANewKeeperTakesUpTheCensus", a_new_keeper_takes_up_the_census, {}, {}},
       {"FoldingGoesOnBesideASlowRebuild",
        folding_goes_on_beside_a_slow_rebuild,
@@ -309,8 +257,15 @@ std::vector<Story> scheduler_stories() {
        writers_outgrow_the_log_and_leave,
        {.fold_age_ms = 100, .open_chunk_ms = 150, .most_log_doublings = 1},
        {}},
-      {"DataNeedsTheRoomOfAGrownLog", data_needs_the_room_of_a_grown_log<15>, kSmall, {"shrink_over_chunks"}},
-      {"AFloodNeedsTheRoomOfAGrownLog", data_needs_the_room_of_a_grown_log<0>, kSmall, {}},
+      {"DataNeedsTheRoomOfAGrownLog",
+       data_needs_the_room_of_a_grown_log,
+       {.servers = 4,
+        .fold_age_ms = 100,
+        .open_chunk_ms = 600,
+        .max_segments = 256,
+        .region_bytes = 320 * kKiB,
+        .most_log_doublings = 2},
+       {"shrink_over_chunks"}},
   };
 }
 

@@ -1,20 +1,0 @@
-# Users and TLS in the gateway
-
-**The problem.** An analyst's password could run `FLUSHALL`, and every password crossed the network in the clear.
-
-**Users.** Redis's ACL language was not taken, because a subset of it would silently mean something else than a pasted rule says. A user has a password, one prefix and a flag, and any other key in the file is an error.
-One check, where a command is dispatched, is enough: the table of commands says which words are keys, `MULTI` queues only what has passed, and a script reaches only its `KEYS`.
-The five commands that walk the keys narrow the walk. Refusing them would have broken `cache.clear()` in the frameworks. A test fails when a sixth appears.
-
-The mark of a `WATCH` and the id of a `ONCE` are writes here, so a read-only user gets neither.
-
-**TLS.** The resend guard judges a client by how many bytes the kernel has sent, and how many the client has read.
-
-- A proxy in front hides both. That has let resends apply twice before.
-- `src/net/tls.h` has only TLS 1.3 with one cipher, and takes bytes before the kernel has them.
-- OpenSSL on the gateway's own stream, with partial writes, reports bytes only when the kernel has their whole record. The guard then counts encrypted bytes, and needs no change. This was chosen.
-
-Session tickets are off and no `close_notify` is sent, since an idle client would leave either unread and look stalled. OpenSSL is not told of the end of the input, because it would then refuse to answer a half-closed client.
-The first four cases of `stalled-client-applies-twice` were run once over TLS with ioredis, and no write applied twice. What TLS costs has not been measured.
-
-**No sock_diag.** Without a password the gateway asks the kernel who has connected. Under a sandbox that cannot say, it denied everybody and called itself healthy. It now asks about a socket of its own as it starts, and refuses to start without an answer.

@@ -1,1 +1,0 @@
-tessera_folder(collection tessera_format)

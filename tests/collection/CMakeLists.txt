@@ -1,1 +1,0 @@
-tessera_tests(collection tessera_collection)

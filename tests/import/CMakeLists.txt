@@ -1,1 +1,0 @@
-tessera_tests(import tessera_import tessera_local tessera_support)
