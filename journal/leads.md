@@ -84,3 +84,11 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - No independent test has tried `2359b69c` (cold starts with a backup), `e2d98545`, `8109ab4e`, `7c7cf0a7`, `aae976ed` or `acd429a5` (room). Nobody has checked the changes to tests in `22ddb6ef`, in the model of `ArchiveCut`, and in `unknown-addition-outlives-an-erase`.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.
 - `deletes-fill-the-cluster` shows 834 MiB as usable, where it showed 880. The cause has not been looked for.
+
+## Unexpected results of the soak at `729e8287`
+
+None has been traced.
+
+- `crash-loop-stops-rebuild` failed: the cluster was not whole after 20.1 s, with 851 MiB rebuilt.
+- `awaiting-restore-with-nothing-lost` could not tell, because `accept-loss` said that nothing was lost.
+- `orphaned-write-forgets-its-id` could not tell, because its shard stayed unavailable. It probably waits for its crashed home, since a refusal no longer proves a death.
