@@ -97,6 +97,10 @@ void Connection::on_abandoned() {
   if (session_.executing) session_.channel.observe_unknown(*session_.executing);
 }
 
+void Connection::doubt_writes_if_resendable() {
+  if (guard_.may_be_resent()) on_abandoned();
+}
+
 void Connection::on_readable() {
   const Time looked_at = now();
   guard_.before_read(looked_at);

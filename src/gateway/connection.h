@@ -21,6 +21,8 @@ class Connection final : StreamEvents, Guarded {
   void tend();
   // Goes on serving until the client pauses, or for about the timeout, and ends when it has its replies.
   void stop();
+  // Holds back commands on the keys of its writes in flight, if a resend of those would do harm.
+  void doubt_writes_if_resendable();
 
  private:
   void on_readable() override;
@@ -28,6 +30,7 @@ class Connection final : StreamEvents, Guarded {
   View view() override;
   void on_reset() override { shedding_ = true; }
   void on_abandoned() override;
+  void on_unproven_resend() override { session_.shared.unsettled.ask_all_threads(); }
 
   void see_if_client_waits();
   void end_sending();

@@ -61,6 +61,12 @@ void Worker::run(Client client) {
     // Closed before the chores go, because requests in flight point into them.
     Backend backend(loop_, std::move(client));
     backend_ = &backend;
+    shared_.unsettled.join([this] {
+      loop_.post([this] {
+        for (auto& [id, connection] : connections_) connection.doubt_writes_if_resendable();
+        shared_.unsettled.answer();
+      });
+    });
     chores.spawn(tend(backend));
     chores.spawn(probe(backend));
     Time next_trim;
@@ -74,6 +80,7 @@ void Worker::run(Client client) {
         next_trim = now + kTrimInterval;
       }
     }
+    shared_.unsettled.leave();
     backend_ = nullptr;
   }
 }

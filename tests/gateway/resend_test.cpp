@@ -53,6 +53,19 @@ TEST_F(HiddenClose, AFailingResendOfWritesThatAreSafeToRepeatIsNotCalledUnapplie
   release();
 }
 
+TEST_F(HiddenClose, AReadAfterAShedResendWaitsForTheFirstSending) {
+  send_stalled("INCR stuck:n\r\n");
+  slow.reset();
+  other.send("GET cut:k\r\nINCR stuck:n\r\n");
+  ASSERT_THAT(other.reply(), is_error("UNAVAILABLE"));
+  ASSERT_THAT(other.reply(), is_error("UNKNOWN"));
+  RawClient reader = gateway.connect();
+  reader.send("GET stuck:n\r\n");
+  std::this_thread::sleep_for(100ms);
+  release();
+  EXPECT_EQ(reader.reply(), bulk("1"));
+}
+
 TEST_F(HiddenClose, AWriteThatHasNotBegunGivesWayToItsResend) {
   send_stalled("GET held:k\r\nINCR n\r\n");
   slow.reset();

@@ -4,6 +4,7 @@
 //   down:   every request times out      doubt:  writes are applied and end as unknown
 //   full:   writes find no room          slow:   requests take 100 ms
 //   lost:   every request ends as lost, at its timeout
+//   cut:    every request ends as unavailable at once
 //   held:   requests wait until the key "release" exists
 //   stuck:  only writes do
 //   tied:   one of two clocks is ten minutes ahead
@@ -57,7 +58,8 @@ struct Pending {
            std::ranges::any_of(steps, [&](const Pending& step) { return step.touches(prefix); });
   }
   bool times_out() const {
-    return touches("down:") || touches("lost:") || (touches("fickle:") && request.version.number != 0);
+    return touches("down:") || touches("cut:") || touches("lost:") ||
+           (touches("fickle:") && request.version.number != 0);
   }
 };
 
@@ -237,7 +239,7 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
   Pending pending = copy_of(*request);
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
-  if (pending.times_out()) due += request->timeout_ms * 1ms;
+  if (pending.times_out() && !pending.touches("cut:")) due += request->timeout_ms * 1ms;
   if (pending.touches("slow:")) due += 100ms;
   for (const auto& [when, earlier] : client->pending) {
     if (pending.steps.empty() && earlier.key == pending.key && writes(earlier) && writes(pending))

@@ -58,6 +58,8 @@ class Guarded {
   virtual void on_reset() = 0;
   // The resends of its writes are about to get UNKNOWN, although those may still be in flight.
   virtual void on_abandoned() = 0;
+  // One of its writes is about to get UNKNOWN, as the resend of a client that has not been seen to leave.
+  virtual void on_unproven_resend() = 0;
 
  protected:
   ~Guarded() = default;
@@ -96,6 +98,8 @@ class Guard {
   // The connection has gone on to the next command.
   void note_next() { held_at_.reset(); }
 
+  // Whether it has begun a pipeline that must not apply twice.
+  bool may_be_resent() const { return resends_.is_open(); }
   bool client_timed_out() const { return presence_.timed_out(); }
   // Whether the commands that have not begun must be shed, unless they have a request id or use no key.
   bool refuses_the_rest() const;

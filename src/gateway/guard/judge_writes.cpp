@@ -63,8 +63,10 @@ bool Guard::may_shed(const Sending& sending, bool was_read) {
 // A write that is refused cannot wait to learn whether it is a resend. If it may be, so may those behind it.
 void Guard::note_unavailable(const Sending& sending, bool was_read) {
   if (!sending.fingerprint.writes) return;
-  if (was_read ? follows_unseen(sending.fingerprint) : memory_.doubtful_.has_any(sending.arrived_at))
+  if (was_read ? follows_unseen(sending.fingerprint) : memory_.doubtful_.has_any(sending.arrived_at)) {
     doubtful_until_ = now() + kRememberedFor;
+    if (was_read) connection_.on_unproven_resend();
+  }
   note_followed(sending.fingerprint);
 }
 
