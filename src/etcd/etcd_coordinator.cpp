@@ -143,7 +143,16 @@ Task<bool> EtcdCoordinator::could_commit() {
 }
 
 Task<bool> EtcdCoordinator::compact(int64_t revision) {
-  return call("kv/compaction", {{"revision", std::to_string(revision)}});
+  // A zero byte stands for either end of all keys.
+  const std::string edge(1, '\0');
+  for (const auto& [from, to] : std::array{std::pair(edge, prefix_), std::pair(end_of(prefix_), edge)}) {
+    const json others = {{"key", to_base64(from)}, {"range_end", to_base64(to)}, {"count_only", true}};
+    bool has_none = false;
+    co_await call("kv/range", others, [&](const json& range) { has_none = integer(range, "count") == 0; });
+    if (!has_none) co_return false;
+  }
+  const json request = {{"revision", std::to_string(revision)}};
+  co_return co_await call("kv/compaction", request);
 }
 
 Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duration ttl) {

@@ -56,6 +56,21 @@ TEST_F(Etcd, CompactsItsHistoryAndKeepsTheLatestValues) {
   EXPECT_EQ(list("k/").size(), 2);
 }
 
+TEST_F(Etcd, LeavesTheHistoryOfASharedEtcdAlone) {
+  start(1);
+  for (const char* prefix : {"a/", "tessera", "tessera0", "z/"}) {
+    config.etcd_prefix = prefix;
+    EtcdCoordinator neighbour(loop, config);
+    ASSERT_TRUE(loop.run(neighbour.transact({.puts = {{"", "a"}}})));
+    ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k", "b"}}})));
+    const int64_t revision = list("k").at(0).revision;
+    EXPECT_FALSE(loop.run(etcd->compact(revision))) << prefix;
+    ASSERT_TRUE(loop.run(neighbour.transact({.erases = {""}})));
+    // etcd refuses to compact at one revision twice.
+    EXPECT_TRUE(loop.run(etcd->compact(revision))) << prefix << ": " << etcd->last_error();
+  }
+}
+
 TEST_F(Etcd, MakesAllOfATransactionsChangesOrNone) {
   start(1);
   ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k/1", "a"}, {"k/10", "b"}, {"k/2", "c"}}})));

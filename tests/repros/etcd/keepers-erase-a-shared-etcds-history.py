@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A cluster touches nothing in etcd outside its etcd_prefix, unless it is told to. This takes eleven minutes.
 
 Another program shares the etcd, and reads an earlier revision of a key of its own. docs/etcd.md warns of
