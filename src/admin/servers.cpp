@@ -92,6 +92,17 @@ Task<ClusterStatus> look_at_room(Operator& admin) {
   co_return status.verdict.status == TESSERA_OK ? co_await look_ahead(admin, spec) : status;
 }
 
+// The cluster forgets a server that has left, so this note tells a repeated removal from a mistyped address.
+Task<Verdict> note_removal(Coordinator& etcd, const ClusterStatus& status, const std::string& address) {
+  const std::string key = removal_key(status.spec.geometry.cluster_id, address);
+  if (status.find(address) != nullptr) {
+    if (co_await etcd.transact({.puts = {{key, "asked"}}})) co_return Verdict{};
+  } else if (const auto notes = co_await etcd.list(key)) {
+    co_return notes->empty() ? Verdict{TESSERA_INVALID, address + " is not in the cluster"} : Verdict{};
+  }
+  co_return Verdict{TESSERA_UNAVAILABLE, etcd.last_error()};
+}
+
 Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> chosen_group, Spec& spec) {
   const uint32_t group = chosen_group.value_or(spec.servers.front().group);
   if (!chosen_group &&
@@ -268,6 +279,11 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
   ClusterStatus status = co_await admin.until([](const ClusterStatus&) { return std::nullopt; }, patience);
   if (status.verdict.status != TESSERA_OK) co_return status.verdict;
   co_await measure_portions(admin, status, spec.splits());
+  for (const std::string& address : addresses) {
+    if (Verdict verdict = co_await note_removal(admin.coordinator(), status, address);
+        verdict.status != TESSERA_OK)
+      co_return verdict;
+  }
 
   // This check only spares the operator a surprise. If a server is given data after it, the keepers drain the
   // server before they let go of it, and the wait below covers that.
@@ -275,9 +291,9 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
     note_memory(status, {}, edited);
     for (const std::string& address : addresses) {
       const ServerStatus* server = status.find(address);
-      if (server == nullptr) return address + " is not in the cluster";
       const ServerSpec* wanted = edited.find(address);
       if (wanted == nullptr) continue;  // An earlier try has stored its removal.
+      if (server == nullptr) return address + " was added again meanwhile";
       if (server->holds_data || (server->reachable && !(server->draining && is_leaving(*wanted))))
         return address + " is still in use; run `tessera drain` on it first";
       std::erase_if(edited.servers, [&](const ServerSpec& other) { return other.address == address; });

@@ -50,7 +50,8 @@ class Coordinator {
   // Whether etcd takes a transaction now. The one that is tried changes nothing.
   virtual Task<bool> could_commit() = 0;
 
-  // Lets etcd forget the values that were replaced before that revision, of all keys.
+  // Lets etcd forget the values that were replaced before that revision. etcd does that to all keys or none,
+  // so it is done only if etcd is seen to hold no key of anyone else.
   virtual Task<bool> compact(int64_t /*revision*/) { co_return true; }
 
   // Keeps one key alive for `ttl` more, under a lease. Writes it only if it has changed or lapsed.
@@ -83,6 +84,10 @@ inline std::string backed_up_key(uint64_t cluster_id) {
 // The Refill that the last restore of a backup has left to the archive.
 inline std::string left_out_key(uint64_t cluster_id) {
   return "backup/" + std::to_string(cluster_id) + "/left-out";
+}
+// It exists once the removal of that member has been asked for.
+inline std::string removal_key(uint64_t cluster_id, const std::string& address) {
+  return "removal/" + std::to_string(cluster_id) + "/" + address + "/";
 }
 inline std::string view_key(ShardId shard) { return kViewPrefix + std::to_string(shard) + "/"; }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """`remove-server` that has given up waiting succeeds when it is run again.
 
 docs/operations.md: "only its success tells you that the servers can be stopped. If it gives up, run it

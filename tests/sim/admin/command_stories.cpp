@@ -26,6 +26,9 @@ void a_drain_follows_an_undo_that_the_keeper_has_not_acted_on(Stage& stage) {
   stage.keeper().machine.resume();
   expect(command(stage, remove_servers, leaving).status == TESSERA_OK,
          "the removal ends once the keeper is back");
+  expect(command(stage, remove_servers, leaving).status == TESSERA_OK, "and can be repeated after its end");
+  expect(command(stage, remove_servers, {leaving.front() + "0"}).status == TESSERA_INVALID,
+         "but a mistyped address does not pass for removed");
   stage.server(leaving.front()).kill();
   stage.home().kill();
 }
