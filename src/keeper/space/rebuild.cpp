@@ -40,9 +40,15 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
   const std::span<const Column> rest(others.data(), others.size());
   const uint32_t source = segment.columns[column].member;
   const auto suited = roles.suited_to(segment, column);
-  const auto target = pick_member(view, rest, free, suited);
+  auto target = pick_member(view, rest, free, suited);
   if (!target) return std::nullopt;
   const uint32_t there = crowding(view, rest, *target);
+  if (relapses_.members().contains(*target) && !TESSERA_MUTANT(rebuild_onto_a_crash_loop)) {
+    Free steady = free;
+    for (const uint32_t member : relapses_.members()) steady[member] = 0;
+    const auto other = pick_member(view, rest, steady, suited);
+    if (other && crowding(view, rest, *other) == there) target = other;
+  }
   // A server that is down may only be paused. Its block is then worth more than a second one elsewhere.
   if (!view.is_up(source))
     return there < kSharesAServer || TESSERA_MUTANT(rebuild_beside) ? target : std::nullopt;
@@ -94,11 +100,13 @@ bool Rebuilder::is_awaited(const SegmentState& state, uint32_t column) const {
 }
 
 void Rebuilder::plan() {
+  relapses_.look(owner_.view(), owner_.env().now());
   wanted_.clear();
   wanted_ = queue_moves();
   if (!wanted_.empty()) queue_moves();
   if (bytes_to_move() > 0) return;
   reads_.clear();
+  relapses_.end_rebuild();
   longest_own_block_ = 0s;
 }
 
@@ -245,6 +253,7 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
                                        : std::nullopt;
   if (!member) co_return true;
 
+  relapses_.watch(*owner_.view().member(*member));
   state->moving = true;
   state->mended = false;
   transfer = Transfer{.block = block, .began = planned_at_, .target = {*member}};

@@ -10,6 +10,7 @@
 #include "keeper/space/extents.h"
 #include "keeper/space/loan.h"
 #include "keeper/space/placement.h"
+#include "keeper/space/relapses.h"
 
 namespace tessera {
 
@@ -94,6 +95,7 @@ class Rebuilder {
   std::set<uint32_t> noticed_;               // The members that show a notice of offers.
   Duration longest_own_block_{0};            // Of this rebuild. It tells how long to wait for a helper.
   std::map<uint32_t, uint64_t> reads_;       // By segment, how often clients have named it as much read.
+  Relapses relapses_;
   std::set<uint32_t> suspects_;
   Time planned_at_;
   uint64_t step_limit_ = 0;  // In bytes.

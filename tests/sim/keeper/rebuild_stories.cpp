@@ -39,6 +39,25 @@ void until_rebuilt(Stage& stage, Duration limit) {
     expect(stage.world.now() < end, fmt::format("the blocks are rebuilt within {} ms", limit / 1ms));
 }
 
+// Each time it is the emptiest server, and so the best place for what it has lost.
+void a_rebuild_ends_while_a_server_keeps_crashing(Stage& stage) {
+  fill(stage, 12'000);
+  stage.edit([](Spec& spec) { spec.tuning.rebuild_mib_per_s = 1; });
+  stage.world.run_for(1s);
+  ServerProcess& victim = fullest(stage);
+  const Duration alone = block_bytes_on(stage, &victim) * 1000 / kMiB * 1ms;
+  const Duration end = stage.world.now() + (2 * alone) + 3s;
+  for (victim.kill(); !is_rebuilt(stage); victim.kill()) {
+    expect(stage.world.now() < end, "the rebuild ends");
+    stage.world.run_for(100ms);
+    victim.start();
+    for (int look = 0; look < 100; ++look) {
+      stage.world.run_for(10ms);
+      if (is_rebuilt(stage)) return;
+    }
+  }
+}
+
 // ---- What the links have to spare ----
 
 void a_rebuild_takes_what_the_links_spare(Stage& stage) {
@@ -477,6 +496,10 @@ std::vector<Story> rebuild_stories() {
        a_rebuild_takes_what_the_links_spare,
        large(512 * kKiB),
        {"fill_the_links"}},
+      {"ARebuildEndsWhileAServerKeepsCrashing",
+       a_rebuild_ends_while_a_server_keeps_crashing,
+       large(64 * kKiB),
+       {"rebuild_onto_a_crash_loop"}},
       {"UpkeepTakesWhatTheLinksSpare",
        upkeep_takes_what_the_links_spare,
        long_log,
