@@ -9,6 +9,7 @@ command has --no-backup too.
 """
 
 import json
+import signal
 import sys
 import time
 import urllib.request
@@ -19,7 +20,12 @@ from lib.membership import holders_of_blocks, must, start_again
 isolate()
 Cluster.has_backup = not CONTROL
 with Cluster(servers=7, code="2+1", memory="256MiB", shards=1) as cluster:
-    victims = [cluster.signal(node) for node in holders_of_blocks(cluster)[:4]]
+    victims = holders_of_blocks(cluster)[:4]
+    # Between two deaths a keeper could take the first one's vote away, and no quorum would be lost.
+    keepers = [node for node in cluster.pids if node.startswith("keeper")]
+    for nodes, number in ((keepers, signal.SIGSTOP), (victims, signal.SIGKILL), (keepers, signal.SIGCONT)):
+        for node in nodes:
+            cluster.signal(node, number)
     time.sleep(4)
     print(must(cluster, "accept-loss", yes=True, switched_off=True, timeout_s=30))
     for node in victims:
