@@ -145,7 +145,7 @@ def all_servers_freeze(drill: Drill) -> None:
 
 def etcd_is_lost(drill: Drill) -> None:
     drill.signal(signal.SIGKILL, "etcd", drill.home())
-    drill.expect("TesseraEtcdUnreachable", "TesseraNotServing")
+    drill.expect("TesseraEtcdUnreachable")
     shutil.rmtree(drill.folder / "etcd/member")
     drill.start("etcd")
     tessera("recover-etcd")

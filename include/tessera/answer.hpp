@@ -21,7 +21,7 @@ constexpr Outcome outcome_of(std::uint32_t status) {
   return status == TESSERA_UNKNOWN ? Outcome::kUnknown : Outcome::kNotApplied;
 }
 
-// The results of one poll. They, and the bytes that they point at, last until the client's next poll.
+// The results of one poll. They, and the bytes that they point at, last until the next poll or flush.
 class Results {
  public:
   Results(const tessera_result* first, std::size_t count) : first_(first), count_(count) {}

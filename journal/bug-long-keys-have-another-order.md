@@ -1,0 +1,11 @@
+# `long-keys-have-another-order`
+
+**It is open.** A comparison of scripts with Redis found it.
+
+**How it shows.** `pairs`, `cjson` and `cmsgpack` list a table's keys in another order than Redis 7 if one has 32 bytes or more. The keys and values are the same, and all gateways agree.
+
+**Cause.** Lua 5.1 hashes only some bytes of a long string, and Redis has patched its copy to hash them all. Lua does not define the order.
+
+**Why it stays.** The hash is inside the interpreter, with no hook. The only fix is to keep a patched copy of Lua in place of Debian's, and so to do without Debian's security fixes. That has not been tried.
+
+**Test.** The script, which is expected to fail.
