@@ -94,7 +94,18 @@ Guarded::View Connection::view() {
 
 void Connection::on_abandoned() {
   window_.doubt_writes();
-  if (session_.executing) session_.channel.observe_unknown(*session_.executing);
+  // The client may go on elsewhere, and the library orders only what it has been given.
+  if (session_.channel.holds_keys()) return;
+  if (session_.executing) session_.channel.hold_key(*session_.executing);
+  if (!window_.in_mid_command() || !resolved_->has(Command::kWrites)) return;
+  const Args args = Envelope(parser_.args(in_.bytes())).words.from(1);
+  for (size_t i = 0; i < args.size(); i += resolved_->stride(args)) session_.channel.hold_key(args[i]);
+}
+
+void Connection::release_keys() {
+  if (!session_.channel.holds_keys() || session_.executing) return;
+  window_.doubt_writes();
+  session_.channel.release_keys();
 }
 
 void Connection::doubt_writes_if_resendable() {
@@ -114,7 +125,7 @@ void Connection::on_readable() {
   if (received.bytes > 0) {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
-    client_waits_ = false;
+    client_waits_ = has_paused_ = false;
     active_ |= !session_.quitting;
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
     client_waits_ = true;
@@ -166,6 +177,7 @@ void Connection::pump() {
   guard_.before_turn();
   check_client();
   window_.retire(out_);
+  look_for_short_pause();
   start_commands();
   control_shedding();
   if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
@@ -179,7 +191,7 @@ void Connection::pump() {
   control_reading();
   guard_.after_turn();
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
-            guard_.held_bytes());
+            guard_.held_bytes() + session_.channel.held_bytes());
 
   if (!may_close()) return;
   guard_.note_end();
@@ -197,7 +209,7 @@ void Connection::wind_down() {
   session_.quitting |= starved_ && (has_paused || is_overdue());
   // Only a connection with a backlog gets this far. Its client is given as long again to take the refusals.
   session_.ending |= now() - *stopped_at_ >= session_.shared.settings.timeout() + kCatchUpTime;
-  if (awaits_pause()) recheck_.at(last_arrival_ + kShortPause);
+  if (awaits_pause()) recheck_.at(std::max(last_arrival_ + kShortPause, now() + kDoubtInterval));
   if (!recheck_.armed()) recheck_.after(kCloseInterval);
 }
 
@@ -205,8 +217,15 @@ bool Connection::is_hurried() const {
   return stopped_at_ && now() - *stopped_at_ >= session_.shared.settings.timeout() / 2;
 }
 
+// A client that leaves replies unread is still sending its pipeline, and its timeout has not begun to run.
+void Connection::look_for_short_pause() {
+  if (!awaits_pause() || now() < last_arrival_ + kShortPause || !answered() || !out_.empty()) return;
+  has_paused_ = socket_->read_bytes() == socket_->sent_bytes();
+  if (has_paused_) see_if_client_waits();  // The rest may have come just before it read them.
+}
+
 bool Connection::awaits_pause() const {
-  return is_hurried() && now() < last_arrival_ + kShortPause && !end_of_input_ && !is_overdue();
+  return is_hurried() && !has_paused_ && !client_waits_ && !end_of_input_ && !is_overdue();
 }
 
 bool Connection::is_overdue() const {
@@ -261,6 +280,7 @@ void Connection::start_commands() {
     if (!begun && in_.size() == step.bytes && awaits_pause()) break;
     const bool refusing = sheds || (guarded && is_up_to_the_guard(envelope_of(step)));
     if (!(refusing ? shed(step) : !blocked && take(step))) break;
+    if (begun) release_keys();
     guard_.note_next();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     in_.drop(step.bytes);
@@ -398,6 +418,7 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
 
 Task<> Connection::run_job(Task<> job) {
   co_await job;
+  release_keys();
   out_.take(lone_text_);
   wake_.soon();
 }

@@ -32,6 +32,8 @@ class Connection final : StreamEvents, Guarded {
   void on_abandoned() override;
   void on_unproven_resend() override { session_.shared.unsettled.ask_all_threads(); }
 
+  // For when the command that was running alone has ended, or has given the library all of its keys.
+  void release_keys();
   void see_if_client_waits();
   void end_sending();
   void pump();
@@ -67,6 +69,7 @@ class Connection final : StreamEvents, Guarded {
   bool may_close();
   void wind_down();
   bool is_hurried() const;
+  void look_for_short_pause();
   bool awaits_pause() const;
   bool is_overdue() const;
 
@@ -96,6 +99,7 @@ class Connection final : StreamEvents, Guarded {
   bool socket_full_ = false;
   bool end_of_input_ = false;  // The client has closed its side, and may have gone.
   bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
+  bool has_paused_ = false;    // The same for a shorter while, with all its replies read.
   bool reading_ = true;
   bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
   bool active_ = false;    // Bytes have moved since the last tend().

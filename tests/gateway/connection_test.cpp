@@ -163,6 +163,55 @@ TEST(Outcomes, AReadAfterARefusedResendWaitsForTheFirstSending) {
   EXPECT_TRUE(support::eventually([&] { return redis("GET stuck:a") == bulk("1"); }));
 }
 
+// A client times out on a command that the library has not been given yet, or only in part.
+class Abandoned : public testing::Test {
+ protected:
+  void abandon(const std::string& commands) {
+    {
+      const RawClient first = gateway.connect();
+      first.send(commands);
+      std::this_thread::sleep_for(1s);
+    }
+    // Each has a thread of its own.
+    std::array others{gateway.connect(), gateway.connect()};
+    for (RawClient& other : others) ASSERT_EQ(other("PING"), "+PONG\r\n");
+  }
+
+  void expect_a_later_write_to_stay(const std::string& key) {
+    RawClient later = gateway.connect();
+    later.send("SET " + key + " 100\r\n");
+    std::this_thread::sleep_for(100ms);
+    gateway.connect()("SET release 1");
+    EXPECT_EQ(later.reply(), kOk);
+    ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 1; }));
+    EXPECT_EQ(later("GET " + key), bulk("100"));
+  }
+
+  const InProcess gateway{{.timeout_ms = 60'000}};
+};
+
+TEST_F(Abandoned, AnMsetThatIsWeighingItsKeysUndoesNoLaterWrite) {
+  abandon("MSET a 1 held:b 1\r\n");
+  expect_a_later_write_to_stay("a");
+}
+
+TEST_F(Abandoned, AnMsetThatGoesKeyByKeyUndoesNoLaterWrite) {
+  std::string command = "MSET";
+  for (int i = 0; i < 300; ++i) command += (i == 0 ? " held:" : " b") + std::to_string(i) + " 1";
+  abandon(command + " a 1\r\n");
+  expect_a_later_write_to_stay("a");
+}
+
+TEST_F(Abandoned, ExecsThatWaitForTheirKeyGoBeforeLaterReads) {
+  abandon("INCR stuck:a\r\n");
+  for (const std::string sum : {"10", "100"}) abandon("MULTI\r\nINCRBY stuck:a " + sum + "\r\nEXEC\r\n");
+  std::deque<RawClient> readers;
+  for (int i = 0; i < 20; ++i) readers.emplace_back(gateway.port()).send("GET stuck:a\r\n");
+  std::this_thread::sleep_for(100ms);
+  gateway.connect()("SET release 1");
+  for (RawClient& reader : readers) EXPECT_EQ(reader.reply(), bulk("111"));
+}
+
 TEST(Outcomes, UnavailableMeansThatNothingChanged) {
   const InProcess gateway({.timeout_ms = 50});
   RawClient redis = gateway.connect();

@@ -112,6 +112,25 @@ TEST_F(Stopping, ServesABusyClientUntilItEndsTheConnectionBetweenTwoPipelines) {
   EXPECT_EQ(other.connect()("MGET a b"), encode({std::to_string(count), std::to_string(count)}));
 }
 
+TEST_F(Stopping, TakesNoGapInAPipelineForAPause) {
+  ASSERT_EQ(redis("PING"), "+PONG\r\n");
+  stop();
+  int count = 0;
+  for (;;) {
+    const auto began = std::chrono::steady_clock::now();
+    redis.send("INCR a\r\nINCR b\r\n");
+    std::this_thread::sleep_for(30ms);
+    redis.send("INCR c\r\n");
+    if (std::chrono::steady_clock::now() - began > 90ms) GTEST_SKIP() << "the gap has become a real pause";
+    const std::string first = redis.reply();
+    if (first.empty()) break;
+    ASSERT_EQ(first, integer(++count));
+    ASSERT_EQ(redis.reply(), integer(count));
+    ASSERT_EQ(redis.reply(), integer(count));
+  }
+  EXPECT_EQ(other.connect()("INCRBY a 0"), integer(count));
+}
+
 TEST_F(Stopping, HoldsNoCommandForAsLongAsAClientsTimeout) {
   ASSERT_EQ(redis("WATCH a"), kOk);  // So no pause ends the connection.
   RawClient idle = gateway->connect();

@@ -15,7 +15,7 @@ class Backend::Settling final : Waiter {
  public:
   Settling(Backend& backend, Bytes key, UnsettledKeys& unsettled)
       : backend_(backend), key_(key), unsettled_(unsettled), next_try_(backend.loop_, [this] { submit(); }) {
-    unsettled_.add(key_);
+    unsettled_.add(UnsettledKeys::hold_of(key_));
     next_try_.soon();
   }
 
@@ -35,7 +35,7 @@ class Backend::Settling final : Waiter {
   void on_result(const tessera_result& result) override {
     if (!covers_all_ || is_temporary(result.status) || result.status == TESSERA_UNKNOWN)
       return next_try_.after(kBetweenTries);
-    unsettled_.remove(key_);
+    unsettled_.remove(UnsettledKeys::hold_of(key_));
     backend_.settling_.erase(backend_.settling_.find(key_));
   }
 

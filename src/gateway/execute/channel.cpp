@@ -19,11 +19,11 @@ struct Asking final : Waiter, std::suspend_always {
   }
 };
 
-bool touches(const tessera_request& request, const UnsettledKeys& keys) {
+bool touches(const tessera_request& request, const UnsettledKeys& keys, UnsettledKeys::Turn turn) {
   if (request.op == TESSERA_SCAN || request.op == TESSERA_SYNC) return false;
   return std::ranges::any_of(
       request.step_count > 0 ? std::span(request.steps, request.step_count) : std::span(&request, 1),
-      [&](const tessera_request& each) { return keys.contains(view_of(each.key)); });
+      [&](const tessera_request& each) { return keys.is_held_before(view_of(each.key), turn); });
 }
 
 }  // namespace
@@ -38,8 +38,9 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   const tessera_request& last = request.step_count > 0 ? request.steps[request.step_count - 1] : request;
   if (last.op == TESSERA_PUT || last.op == TESSERA_DELETE || last.op == TESSERA_UPDATE)
     last_written_ = view_of(last.key);
+  const UnsettledKeys::Turn turn = holds_keys() ? holds_.front().second : UnsettledKeys::kLast;
   const tessera_status status =
-      touches(request, shared_.unsettled) ? TESSERA_BUSY : backend_.submit(request, waiter);
+      touches(request, shared_.unsettled, turn) ? TESSERA_BUSY : backend_.submit(request, waiter);
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
     return status;
@@ -62,6 +63,15 @@ void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (is_temporary(result.status)) ++shared_.unavailable;
   const bool slow = env().now() - submitted_at > std::min(shared_.settings.timeout() / 2, kSlowFailure);
   if (slow || is_temporary(result.status)) shed();
+}
+
+void Channel::hold_key(Bytes key) {
+  const UnsettledKeys::Turn turn = holds_keys() ? holds_.front().second : shared_.unsettled.next_turn();
+  shared_.unsettled.add(holds_.emplace_back(UnsettledKeys::hold_of(key, turn)));
+}
+
+void Channel::release_keys() {
+  for (const UnsettledKeys::Hold& hold : std::exchange(holds_, {})) shared_.unsettled.remove(hold);
 }
 
 Task<tessera_result> Channel::ask(tessera_request request) {

@@ -24,6 +24,11 @@ class Channel {
   void observe(const tessera_result& result, Time submitted_at);
   // To be told of each key of a write that has ended as unknown, before its client is.
   void observe_unknown(Bytes key) { backend_.settle(key, shared_.unsettled); }
+  // Keeps other connections' commands off a key that this one's command may yet write.
+  void hold_key(Bytes key);
+  void release_keys();
+  bool holds_keys() const { return !holds_.empty(); }
+  size_t held_bytes() const { return holds_.size() * kBytesOfAHold; }
   // To be told of a command that has been refused for lack of memory.
   void observe_shortage() { observe({.status = TESSERA_UNAVAILABLE}, env().now()); }
 
@@ -43,6 +48,8 @@ class Channel {
   Env& env() const { return backend_.env(); }
 
  private:
+  static constexpr size_t kBytesOfAHold = 96;
+
   tessera_status refuse(tessera_status status, const char* message);
 
   Backend& backend_;
@@ -50,6 +57,7 @@ class Channel {
   Backend::Place place_;
   std::optional<Time> busy_since_;
   bool shedding_ = false;
+  std::vector<UnsettledKeys::Hold> holds_;
   std::string last_written_;
   tessera_result refusal_{};
 };

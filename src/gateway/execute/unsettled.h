@@ -9,7 +9,6 @@
 #include <map>
 #include <mutex>
 #include <set>
-#include <string>
 #include <thread>
 
 #include "base/bytes.h"
@@ -19,22 +18,32 @@ namespace tessera::gateway {
 // Any thread may use it.
 class UnsettledKeys {
  public:
-  void add(Bytes key) {
+  // A command that has not ended may hold its keys too. It waits only for holds with earlier turns.
+  using Turn = uint64_t;
+  static constexpr Turn kFirst = 0;
+  static constexpr Turn kLast = ~Turn{0};
+  using Hold = std::pair<size_t, Turn>;
+  static Hold hold_of(Bytes key, Turn turn = kFirst) { return {std::hash<Bytes>()(key), turn}; }
+
+  Turn next_turn() { return ++turns_; }
+
+  void add(Hold hold) {
     const std::scoped_lock lock(mutex_);
-    keys_.emplace(key);
+    holds_.insert(hold);
     ++count_;
   }
 
-  void remove(Bytes key) {
+  void remove(Hold hold) {
     const std::scoped_lock lock(mutex_);
-    keys_.erase(keys_.find(key));
+    holds_.erase(holds_.find(hold));
     --count_;
   }
 
-  bool contains(Bytes key) const {
+  bool is_held_before(Bytes key, Turn turn) const {
     if (count_ == 0) return false;
     const std::scoped_lock lock(mutex_);
-    return !asked_.empty() || keys_.contains(key);
+    const auto first = holds_.lower_bound(hold_of(key));
+    return !asked_.empty() || (first != holds_.end() && *first < hold_of(key, turn));
   }
 
   // A resend can get UNKNOWN before its first sending's thread has seen that client leave. So every thread is
@@ -68,10 +77,11 @@ class UnsettledKeys {
 
  private:
   mutable std::mutex mutex_;
-  std::multiset<std::string, std::less<>> keys_;  // Once for each thread.
+  std::multiset<Hold> holds_;
+  std::atomic<Turn> turns_ = kFirst;
   std::map<std::thread::id, std::function<void()>> threads_;
   std::set<std::thread::id> asked_;
-  std::atomic<size_t> count_ = 0;  // Of the keys and the threads that have been asked.
+  std::atomic<size_t> count_ = 0;  // Of the holds and the threads that have been asked.
 };
 
 }  // namespace tessera::gateway

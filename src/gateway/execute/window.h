@@ -27,6 +27,7 @@ struct Operation final : Waiter {
   bool done = false;
   bool put_off = false;  // A read whose answer had no room. It is asked again when its turn has come.
   bool fetches = false;
+  bool holds_key = false;
   size_t reply_bytes = 0;
 
   // For RedisOrder.
@@ -86,7 +87,7 @@ class Window {
   // Asks whether a read's key has changed. Returns false if that has to wait for the next wake.
   bool read_again(Operation& operation);
 
-  // Treats the writes in flight as if they had ended as unknown, as far as later commands go.
+  // Holds later commands on the keys of the writes in flight back, until those have ended.
   void doubt_writes();
 
   // The connection has received more bytes.
