@@ -8,6 +8,6 @@
 
 **Fix.** A write counts as a repeat only after a `WAITAOF` has reported that loss. That costs nothing.
 
-**What remains.** After that error, another caller's equal command without `ONCE` still passes for the repeat. Counting only ids as repeats would close that, but a program that repeats its writes until they are confirmed would then never stop.
+**What remained** is `sync-takes-another-write`.
 
 **Tests.** `Unsynced.TakesNoWriteForARepeatUntilItHasToldOfTheLoss`, and the script.

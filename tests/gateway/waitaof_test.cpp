@@ -5,7 +5,7 @@
 namespace tessera::gateway {
 namespace {
 
-TEST(Unsynced, KeepsTheOldMarkUntilEverySendingHasBeenRepeated) {
+TEST(Unsynced, KeepsTheOldMarkOfAWriteThatAccumulates) {
   Unsynced writes{Charge()};
   EXPECT_EQ(writes.loss_mark(), UINT64_MAX);
   for (int sending = 0; sending < 2; ++sending) {
@@ -17,16 +17,16 @@ TEST(Unsynced, KeepsTheOldMarkUntilEverySendingHasBeenRepeated) {
   writes.add({.name = 2, .loss_mark = 9, .accumulates = true});
   EXPECT_EQ(writes.loss_mark(), 5);
   writes.add({.name = 2, .loss_mark = 9, .accumulates = true});
-  EXPECT_EQ(writes.loss_mark(), 9);
+  EXPECT_EQ(writes.loss_mark(), 5);
 }
 
 TEST(Unsynced, TakesNoWriteForARepeatUntilItHasToldOfTheLoss) {
   Unsynced writes{Charge()};
-  writes.add({.name = 1, .loss_mark = 5, .accumulates = true});
-  writes.add({.name = 1, .loss_mark = 9, .accumulates = true});
+  writes.add({.name = 1, .loss_mark = 5});
+  writes.add({.name = 1, .loss_mark = 9});
   EXPECT_EQ(writes.loss_mark(), 5);
   writes.note_told(9);
-  writes.add({.name = 1, .loss_mark = 9, .accumulates = true});
+  writes.add({.name = 1, .loss_mark = 9});
   EXPECT_EQ(writes.loss_mark(), 9);
 }
 
@@ -76,6 +76,55 @@ TEST_F(GatewayOnCluster, ConfirmsNothingAfterALossUntilEachArchivedWriteHasBeenR
     for (const char* purchase : purchases) write(purchase);
     return is_confirmed();
   }));
+}
+
+TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
+  cluster.start("archiver-0");
+  ASSERT_EQ(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--all"}).code, 0);
+  std::array shared{connect(), connect(), connect(), connect()};
+  auto& [pays, buys, is_aborted, repeats] = shared;
+  const auto buy = [&](RawClient& redis, const std::string& key, const std::string& item, bool has_rival) {
+    redis("WATCH " + key);
+    if (has_rival) connect()("SET " + key + " stick");
+    redis("MULTI");
+    redis("SET " + key + " " + item);
+    return redis("EXEC");
+  };
+  const std::string bought = "*1\r\n+OK\r\n";
+  ASSERT_EQ(pays("INCRBY gems 100"), ":100\r\n");
+  ASSERT_EQ(buy(buys, "ann", "sword", false), bought);
+  ASSERT_EQ(buy(is_aborted, "bo", "sword", false), bought);
+  ASSERT_EQ(buy(repeats, "cy", "sword", false), bought);
+
+  cluster.kill("archiver-0");
+  for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
+  for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
+  ASSERT_TRUE(support::eventually(
+      [&] { return cluster.tessera({"accept-loss", "--yes", "--no-backup"}).code == 0; }));
+  cluster.start("archiver-0");
+  const auto is_confirmed = [](RawClient& redis) {
+    std::string reply;
+    EXPECT_TRUE(support::eventually([&] {
+      reply = redis("WAITAOF 1 0 0");
+      return reply.starts_with("*2\r\n:1") || reply.starts_with("-UNKNOWN a loss");
+    })) << reply;
+    return reply.starts_with('*');
+  };
+  ASSERT_TRUE(support::eventually([&] {
+    RawClient fresh = connect();
+    return fresh("SET other 1") == "+OK\r\n" && is_confirmed(fresh);
+  }));
+  for (RawClient& redis : shared) ASSERT_FALSE(is_confirmed(redis));
+
+  EXPECT_THAT(pays("INCRBY gems 100"), testing::StartsWith("-ERR not applied"));
+  EXPECT_EQ(pays("GET gems"), "$-1\r\n");
+  EXPECT_FALSE(is_confirmed(pays));
+  EXPECT_EQ(buy(buys, "ann", "shield", false), bought);
+  EXPECT_FALSE(is_confirmed(buys));
+  EXPECT_EQ(buy(is_aborted, "bo", "sword", true), "*-1\r\n");
+  EXPECT_FALSE(is_confirmed(is_aborted));
+  EXPECT_EQ(buy(repeats, "cy", "sword", false), bought);
+  EXPECT_TRUE(is_confirmed(repeats));
 }
 
 }  // namespace

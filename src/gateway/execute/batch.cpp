@@ -7,6 +7,10 @@ namespace {
 
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
+constexpr const char* kNoRepeat =
+    "ERR not applied: a loss may have undone the same command, and without ONCE no repeat can be confirmed "
+    "on this "
+    "connection; open a new one";
 
 }  // namespace
 
@@ -23,7 +27,7 @@ void Batch::reset(Session& session, Form form) {
   sending_ = session.starting;
   request_id_ = session.request_id;
   form_ = form;
-  writes_ = false;
+  writes_ = is_aborted_ = false;
   calls_.clear();
   key_.reset();
   watched_.reset();
@@ -92,10 +96,12 @@ tessera_action Batch::run(tessera_item& item) {
   changes_key_ = false;
   if (form_ == Form::kExec) session_->scripts.begin_run();
   replies_.clear();
-  if (watched_ && (item.version != *watched_ || item.version == tessera_version{})) {
+  is_aborted_ = watched_ && (item.version != *watched_ || item.version == tessera_version{});
+  if (is_aborted_) {
     Reply(replies_, session_->protocol).null_array();
     return TESSERA_KEEP;
   }
+  if (may_repeat_in_vain()) return give_up(TESSERA_INVALID, Overrun(kNoRepeat));
   try {
     run_commands(item);
   } catch (const Shortage& shortage) {
@@ -133,22 +139,31 @@ void Batch::release_cell() {
   cell_charge_ = {};
 }
 
-// A write that replaces the value, or that its client has based on the present one, stands for any earlier
-// one of those kinds. Others are repeated only by the same request id, or else by the same commands.
-void Batch::note_unsynced(uint64_t loss_mark) const {
+// A plain write that replaces the value stands for any earlier one. Others are repeated only by the same
+// request id, or else by the same commands.
+Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
   auto write = Unsynced::Write::of(key(), request_id_, loss_mark);
-  if (op_ == TESSERA_UPDATE && !watched_ && request_id_.empty()) {
+  if (op_ == TESSERA_UPDATE && request_id_.empty()) {
     for (const auto& [command, args] : calls_) {
       write.name_by(command->name);
       for (size_t i = 0; i < args.size(); ++i) write.name_by(args[i]);
       write.accumulates |= command->has(Command::kAccumulates);
     }
   }
-  session_->unsynced.add(write);
+  return write;
+}
+
+// A caller that repeated it until a WAITAOF succeeds would apply it without end.
+bool Batch::may_repeat_in_vain() const {
+  if (op_ != TESSERA_UPDATE || !session_->unsynced.has_told()) return false;
+  const Unsynced::Write write = as_unsynced(0);
+  return write.accumulates && session_->unsynced.is_in_doubt(write.name);
 }
 
 void Batch::finish(const tessera_result& result) {
-  if (result.cursor != 0 && !failed(result.status) && gave_up_ == TESSERA_OK) note_unsynced(result.cursor);
+  if (result.cursor != 0 && !failed(result.status) && gave_up_ == TESSERA_OK &&
+      (!is_aborted_ || result.status == TESSERA_OK))
+    session_->unsynced.add(as_unsynced(result.cursor));
   if (result.status == TESSERA_UNKNOWN) session_->channel.observe_unknown(key());
   status_ = result.status;
   const bool declined = result.status == TESSERA_CONFLICT && changes_key_;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "gateway/command/command_list.h"
+#include "gateway/execute/unsynced.h"
 #include "gateway/guard/guard.h"
 #include "gateway/resp/output.h"
 
@@ -53,13 +54,15 @@ class Batch {
   tessera_action run(tessera_item& item);
   void run_commands(const tessera_item& item);
   void release_cell();
-  void note_unsynced(uint64_t loss_mark) const;
+  Unsynced::Write as_unsynced(uint64_t loss_mark) const;
+  bool may_repeat_in_vain() const;
 
   Session* session_ = nullptr;
   Sending sending_;
   std::string request_id_;
   Form form_ = Form::kLone;
   bool writes_ = false;
+  bool is_aborted_ = false;  // Its watched key has been written.
   std::vector<Call> calls_;
   std::optional<Bytes> key_;
   std::optional<tessera_version> watched_;

@@ -12,27 +12,29 @@ constexpr size_t kBytesOfEntry = 64;
 void Unsynced::add(Write write) {
   last_mark_ = write.loss_mark;
   if (forgotten_mark_ <= write.loss_mark) return;
-  const std::pair entry(write.name, write.loss_mark);
-  const auto repeated = counts_.lower_bound({write.name, 0});
-  const bool is_repeat =
-      repeated != counts_.end() && repeated->first < entry && repeated->first.second < told_mark_;
-  if (is_repeat && (--repeated->second == 0 || !write.accumulates)) counts_.erase(repeated);
-  ++counts_[entry];
-  if (counts_.size() <= kMostWrites && charge_.ask(counts_.size() * kBytesOfEntry)) return;
+  if (!write.accumulates && is_in_doubt(write.name)) marks_.erase(write.name);
+  uint64_t& mark = marks_.try_emplace(write.name, write.loss_mark).first->second;
+  mark = std::min(mark, write.loss_mark);
+  if (marks_.size() <= kMostWrites && charge_.ask(marks_.size() * kBytesOfEntry)) return;
   const uint64_t lowest = loss_mark();
   note_synced();
   forgotten_mark_ = lowest;
 }
 
+bool Unsynced::is_in_doubt(uint64_t name) const {
+  const auto found = marks_.find(name);
+  return found != marks_.end() && found->second < told_mark_;
+}
+
 void Unsynced::note_synced() {
-  counts_.clear();
+  marks_.clear();
   charge_.set(0);
   forgotten_mark_ = UINT64_MAX;
 }
 
 uint64_t Unsynced::loss_mark() const {
   uint64_t lowest = std::min(last_mark_, forgotten_mark_);
-  for (const auto& [entry, count] : counts_) lowest = std::min(lowest, entry.second);
+  for (const auto& [name, mark] : marks_) lowest = std::min(lowest, mark);
   return lowest;
 }
 

@@ -26,7 +26,7 @@ class Unsynced {
 
     uint64_t name = 0;         // A repeat has the same one.
     uint64_t loss_mark = 0;    // From before it.
-    bool accumulates = false;  // Each sending needs a repeat of its own.
+    bool accumulates = false;  // Nothing tells its repeat from another caller's write, so it has none.
   };
 
   explicit Unsynced(Charge charge) : charge_(std::move(charge)) {}
@@ -35,12 +35,14 @@ class Unsynced {
   void note_synced();
   // A WAITAOF has told of the loss with that mark. Until then no caller has a reason to repeat anything.
   void note_told(uint64_t loss_mark) { told_mark_ = loss_mark; }
+  bool has_told() const { return told_mark_ != 0; }
+  // Whether it has told of a loss that may have undone a write of that name.
+  bool is_in_doubt(uint64_t name) const;
   // A loss mark from before all of them.
   uint64_t loss_mark() const;
 
  private:
-  // How often each name has been written under each loss mark.
-  std::map<std::pair<uint64_t, uint64_t>, uint64_t> counts_;
+  std::map<uint64_t, uint64_t> marks_;    // The lowest of each name.
   uint64_t forgotten_mark_ = UINT64_MAX;  // The lowest of those for which there was no room.
   // With no write here, the client may mean those of a connection that has broken, at any time in the past.
   uint64_t last_mark_ = UINT64_MAX;
