@@ -8,7 +8,7 @@
 
 **Fix.** A sync waits for its client's writes of all parts. When the name's shard has saved, it reads the name. If that has no value, or if the client has used it for a counter, it waits for every shard.
 
-Letting all syncs wait for all shards would be simpler, but one group's outage would then stop the syncs of a game that has no transactions. No shard knows that a name is a counter's, so one case remains: a name that is both a key's and a counter's means only the key to a client that has never touched the counter.
+Letting all syncs wait for all shards would be simpler, but one group's outage would then stop the syncs of a game that has no transactions. A name that is both a key's and a counter's was `sync-takes-another-write`.
 
 **Cost.** With several shards, each sync of one key makes a get. The sync of a deleted key takes a second pass, and waits while any shard is out.
 

@@ -2,8 +2,10 @@
 
 #include "base/check.h"
 #include "client/request.h"
+#include "client/routing/home_round.h"
 #include "client/transaction/transactions.h"
 #include "format/counter_part.h"
+#include "format/pass_words.h"
 
 namespace tessera {
 namespace {
@@ -110,10 +112,50 @@ Task<> Counters::keep_writing(Tally& tally) {
     const size_t earlier_offers = tally.offers.size();
     engine_.start(std::move(write));
     co_await countdown.zero.wait();
+    if (errand.cause.status == TESSERA_OK && !co_await announce(tally.part, *deadline))
+      errand.cause = kMayBeCounted;
     settle(tally, errand.cause, earlier_offers);
   }
   tally.is_writing = false;
   tally.used_at = env_.now() + (tally.additions.empty() ? 0ms : kTagIsSureMs * 1ms);
+}
+
+// Another client's sync cannot tell that a key's name is also a counter's. So before a change of this part is
+// answered, the name's shard gets the flag that makes its syncs wait for all shards.
+Task<bool> Counters::announce(Bytes part, Time deadline) {
+  const Bytes name = part.substr(0, part.rfind('#'));
+  const auto shard_of = [this](Bytes key) {
+    return cluster_.shard(cluster_.shard_of(KeyHash(key, cluster_.geometry().hash_seed)));
+  };
+  const Moment began = cluster_.moment();
+  for (uint32_t setbacks = 0; !TESSERA_MUTANT(counters_go_unannounced);) {
+    Shard* written = shard_of(part);
+    const bool is_archived = written != nullptr && written->view().spec.archiving.keeps(name);
+    if (written != nullptr && !is_archived && !written->view_is_behind()) break;
+    if (env_.now() >= deadline) co_return false;
+    Shard* shard = shard_of(name);
+    if (shard == nullptr || written == nullptr) {
+      co_await cluster_.await_missing_shard();
+      continue;
+    }
+    // The view that is on its way may archive it.
+    if (!is_archived) {
+      cluster_.look_for_views(*written);
+      co_await sleep_for(env_, 1ms);
+      continue;
+    }
+    const std::shared_ptr<Route> route = shard->route(began, Use::kWrite);
+    if (route && !route->is_guarded_everywhere) {
+      HomeRound round(*shard, *route);
+      const RegionOffset words = PassWords::at(Directory(shard->geometry()), shard->view().shard);
+      for (const Replica& copy : route->replicas)
+        round.write(copy.peer->link(), words + offsetof(PassWords, guarded), bytes_of(PassWords::kRaised));
+      route->is_guarded_everywhere = co_await round;
+    }
+    if (route && route->is_guarded_everywhere) break;
+    co_await shard->await_retry(route.get(), setbacks);
+  }
+  co_return true;
 }
 
 tessera_action Counters::plan(void* context, tessera_item* item) {
@@ -230,9 +272,11 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   co_await countdown.zero.wait();
   const auto failed =
       std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_ABSENT; });
-  if (failed == parts.end())
-    drop_additions([&](const Addition& addition) { return addition.submitted < request->submitted; });
-  answer(std::move(request), failed == parts.end() ? Cause{} : Cause{TESSERA_UNKNOWN, failed->cause.message});
+  if (failed != parts.end()) co_return answer(std::move(request), {TESSERA_UNKNOWN, failed->cause.message});
+  drop_additions([&](const Addition& addition) { return addition.submitted < request->submitted; });
+  const std::string part = key_of_part(request->key(), 0);
+  const bool is_announced = co_await announce(part, request->deadline);
+  answer(std::move(request), is_announced ? Cause{} : Cause{TESSERA_UNKNOWN, kNoAnswer.message});
 }
 
 std::unique_ptr<Submission> Counters::make_write(tessera_op op, Bytes key, Time deadline, Errand& errand) {

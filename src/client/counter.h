@@ -58,6 +58,7 @@ class Counters {
 
   void add(std::unique_ptr<Submission> request);
   Task<> keep_writing(Tally& tally);
+  Task<bool> announce(Bytes part, Time deadline);
   static tessera_action plan(void* context, tessera_item* item);
   void settle(Tally& tally, Cause cause, size_t earlier_offers);
   void fail(Tally& tally, Cause cause, Time due);

@@ -63,6 +63,7 @@ struct Route {
   // When the latest READs were sent that every standby answered with this epoch.
   mutable Moment confirmed;
   mutable std::optional<uint64_t> guards_announced_on;  // A connection to the home. See PassWords::guarded.
+  bool is_guarded_everywhere = false;                   // This client has raised that flag on every copy.
   int64_t raised_horizon_ms = 0;  // This client has seen every copy's expiry horizon at least here.
 };
 

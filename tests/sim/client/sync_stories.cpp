@@ -34,12 +34,14 @@ void expect_a_part_on_disk(Stage& stage, const std::string& counter) {
          "the synced addition is on disk");
 }
 
+template <bool NameHasAValue>
 void another_clients_addition_is_synced(Stage& stage) {
   Trader adder(stage);
   Trader syncer(stage);
   until_archived(stage, syncer);
   for (int round = 0; round < 16; ++round) {
     const std::string name = key_in(stage, 0, fmt::format("jackpot{}:", round));
+    if (NameHasAValue) syncer.prepare({name});
     stage.hold(stage.keeper(), copy_of(stage, 1));
     expect(adder.call(adding_to(name)).status == TESSERA_OK, "the addition is counted");
     const auto synced = syncer.submit(syncing(name));
@@ -50,6 +52,22 @@ void another_clients_addition_is_synced(Stage& stage) {
     expect_a_part_on_disk(stage, name);
     stage.world.run_for(10ms);
   }
+}
+
+// A client of 0.4.0 writes only the part.
+void an_unannounced_addition_is_synced(Stage& stage) {
+  Trader adder(stage);
+  Trader syncer(stage);
+  until_archived(stage, syncer);
+  const std::string name = key_in(stage, 0, "jackpot");
+  stage.hold(stage.keeper(), copy_of(stage, 1));
+  adder.prepare({key_in(stage, 1, name + "#")});
+  const auto synced = syncer.submit(syncing(name));
+  stage.world.run_for(100ms);
+  if (synced->has_value()) expect_a_part_on_disk(stage, name);
+  stage.release(stage.keeper(), copy_of(stage, 1));
+  expect(stage.finish(synced).status == TESSERA_OK, "the sync succeeds");
+  expect_a_part_on_disk(stage, name);
 }
 
 void a_sync_follows_an_addition_in_flight(Stage& stage) {
@@ -250,8 +268,13 @@ std::vector<Story> sync_stories() {
   folds_quickly.open_chunk_ms = kQuickFolding.open_chunk_ms;
   const Stage::Cast splits{.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 256, .most_splits = 1};
   return {
-      {"AnotherClientsAdditionIsSynced",
-       another_clients_addition_is_synced,
+      {"AnotherClientsAdditionIsSynced", another_clients_addition_is_synced<false>, kTwoGroups},
+      {"ACounterThatHasAKeysNameIsSynced",
+       another_clients_addition_is_synced<true>,
+       kTwoGroups,
+       {"counters_go_unannounced"}},
+      {"AnUnannouncedAdditionIsSynced",
+       an_unannounced_addition_is_synced,
        kTwoGroups,
        {"sync_leaves_out_counters"}},
       {"ASyncFollowsAnAdditionInFlight",
