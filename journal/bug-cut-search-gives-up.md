@@ -8,6 +8,9 @@
 
 **Fix.** It returns to the last guess that is to blame, and remembers each set of lives that cannot be dropped together (`archive/cut_search.cpp`). If the files hold no whole cut, the restore tries the other copy, and then refuses and names the keys.
 
-**Cost.** That seed takes 18 ms, but nothing bounds the time of the search.
+**Cost.** That seed takes 18 ms, but at first nothing bounded the time of the search. A problem of 21 pigeons in 20 holes ran until its test was stopped. The search now takes back no guess after 10^10 steps, which is about 10 s. It then finishes in one sweep, and the restore tries the other copy, or refuses and names the keys.
 
-**Test.** `ArchiveCut.KeysHaveHundredsOfLivesInOnePass`, `ArchiveCut.TheSearchFindsACutWheneverThereIsOne` and `ArchiveFiles.WithNoWholeCutAreRefusedByTheirKeys`.
+**Why there is still a search.** A key's versions are linked only from an insert to a delete, and the next insert may take another slot, whose numbers are unrelated. The log has no order and a latch has no count. So a keeper that finds several lives in one pass knows no more of their order than a restore does, and has nothing to record.
+Only the clients could link them, if every delete of an archived key left a ghost until the next pass. Deletes would then free no slot in a full cluster, and the files of 0.4.0 and its clients would need the search all the same. That was not built.
+
+**Test.** `ArchiveCut.KeysHaveHundredsOfLivesInOnePass`, `ArchiveCut.TheSearchFindsACutWheneverThereIsOne`, `ArchiveCut.TheSearchEndsWhereItWouldTakeYears` and `ArchiveFiles.WithNoWholeCutAreRefusedByTheirKeys`.

@@ -10,10 +10,17 @@ namespace {
 
 using Step = CutProblem::Step;
 
+// For each number that it remembers, so that the bound on its work bounds its memory too.
+constexpr uint64_t kWorkOfANote = 64;
+
 class Solver {
  public:
   Solver(const CutProblem& problem, bool at_any_price)
-      : lives_(problem.lives), at_any_price_(at_any_price), states_(lives_.size()), notes_(lives_.size()) {
+      : lives_(problem.lives),
+        most_work_(problem.most_work),
+        at_any_price_(at_any_price),
+        states_(lives_.size()),
+        notes_(lives_.size()) {
     for (size_t life = 0; life < lives_.size(); ++life) states_[life].kept = lives_[life].steps;
     for (const CutProblem::Need& need : problem.needs) {
       need.cause.index == Step{}.index ? orphans_.push_back(need.step)
@@ -24,7 +31,7 @@ class Solver {
 
   bool run() {
     std::optional<Blame> failure = drop(orphans_);
-    while (!failure || back_up(*failure)) {
+    while (!failure || (work_ < most_work_ && back_up(*failure))) {
       if (!failure && !guess()) return true;
       failure = drop({{guesses_.back().dropped, 0}});
     }
@@ -73,6 +80,7 @@ class Solver {
     while (!steps.empty()) {
       const auto [life, index] = steps.back();
       steps.pop_back();
+      ++work_;
       const State before = states_[life];
       if (index >= before.kept) continue;
       if (index < lives_[life].least) {
@@ -86,6 +94,7 @@ class Solver {
            need != dependents.end() && need->cause.index < before.kept; ++need)
         steps.push_back(need->step);
       for (const std::vector<size_t>& dead_end : notes_[life].dead_ends) {
+        work_ += dead_end.size();
         if (!std::ranges::all_of(dead_end, [&](size_t each) { return states_[each].kept == 0; })) continue;
         Blame blame;
         for (const size_t each : dead_end) blame.insert(states_[each].last_cut_by);
@@ -103,6 +112,7 @@ class Solver {
       if (!is_open(changed)) continue;
       size_t early = lives_[changed].key_from;
       size_t late = lives_[changed].key_to - 1;
+      work_ += late - early;
       while (!is_open(early)) ++early;
       while (!is_open(late)) --late;
       if (early == late) continue;
@@ -122,6 +132,7 @@ class Solver {
       std::vector<size_t> dead_end;
       for (const size_t number : blame) dead_end.push_back(guesses_[number - 1].dropped);
       for (const size_t life : dead_end) notes_[life].dead_ends.push_back(dead_end);
+      work_ += kWorkOfANote * dead_end.size() * dead_end.size();
       guesses_.resize(blame.extract(std::prev(blame.end())).value());
       Guess& guess = guesses_.back();
       for (; changes_.size() > guess.changes; changes_.pop_back())
@@ -138,6 +149,8 @@ class Solver {
   }
 
   std::span<const CutProblem::Life> lives_;
+  uint64_t most_work_;
+  uint64_t work_ = 0;
   bool at_any_price_;
   std::vector<State> states_;
   std::vector<Notes> notes_;

@@ -2,7 +2,7 @@
 //
 // Nothing says in which order the lives of a key came, so where two would both be left open it has to guess
 // which to drop. A failure takes it back to the last guess that had a part in it, and it never drops that set
-// of lives again. It ends only with a cut, or with the proof that there is none.
+// of lives again. It ends with a cut, with the proof that there is none, or when it has used up its steps.
 #pragma once
 
 #include <cstdint>
@@ -33,9 +33,12 @@ struct CutProblem {
 
   std::vector<Life> lives;
   std::vector<Need> needs;
+  // It takes back no guess after so many steps, which last some seconds. They are counted and not timed, so
+  // that the same files always give the same cut.
+  uint64_t most_work = 10'000'000'000;
 };
 
-// How many steps of each life to keep, so that no key has two open lives. Only if there is no other way does
+// How many steps of each life to keep, so that no key has two open lives. Only if it finds no other way does
 // it leave a step without its cause, or keep too little of a life.
 std::vector<size_t> solve(const CutProblem& problem);
 

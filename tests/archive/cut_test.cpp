@@ -364,5 +364,42 @@ TEST(ArchiveCut, TheSearchFindsACutWheneverThereIsOne) {
   EXPECT_LT(whole, kProblems - (kProblems / 20));
 }
 
+// Each pigeon needs a hole of its own, and there is one too few. Any search like this one takes exponential
+// time to prove that.
+TEST(ArchiveCut, TheSearchEndsWhereItWouldTakeYears) {
+  constexpr size_t kHoles = 20;
+  CutProblem problem;
+  problem.most_work /= 100;
+  // Both of its lives are open, so one must go.
+  const auto add_key = [&] {
+    const size_t first = problem.lives.size();
+    for (const size_t life : {first, first + 1}) {
+      problem.lives.push_back({2, 0, true, first, first + 2});
+      problem.needs.push_back({{life, 1}, {}});
+    }
+    return first;
+  };
+  // A key whose lives must both stay, and are both open if those two go.
+  const auto forbid_dropping = [&](size_t one, size_t other) {
+    const size_t first = problem.lives.size();
+    problem.lives.insert(problem.lives.end(), 2, {2, 1, true, first, first + 2});
+    problem.needs.insert(problem.needs.end(), {{{first, 1}, {one, 0}}, {{first + 1, 1}, {other, 0}}});
+  };
+  std::array<std::vector<size_t>, kHoles> seats;
+  for (size_t pigeon = 0; pigeon <= kHoles; ++pigeon) {
+    size_t pass = 0;
+    for (size_t hole = 0; hole < kHoles; ++hole) {
+      // To drop the first life is to sit there. To drop the second is to pass on to the next hole.
+      const size_t seat = add_key();
+      if (hole > 0) problem.needs.back().cause = {pass, 0};
+      pass = seat + 1;
+      for (const size_t rival : seats[hole]) forbid_dropping(seat, rival);
+      seats[hole].push_back(seat);
+    }
+    problem.lives[pass].least = 1;
+  }
+  EXPECT_FALSE(is_whole(problem, solve(problem)));
+}
+
 }  // namespace
 }  // namespace tessera::archiver
