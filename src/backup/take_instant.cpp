@@ -152,13 +152,16 @@ class Taking {
 
   void await_instant(archiver::Collector& collector) {
     uint64_t copied = 0;
+    Time heard_all_at = loop_.now();
     for (Time moved_at = loop_.now(); collector.order().all.step != Stride::kTaken; loop_.turn(5ms)) {
       check_interruption();
       if (const std::scoped_lock held(mutex_); failure_) std::rethrow_exception(failure_);
       crew_.advance(collector.keys() - crew_.keys(), 0);
       if (std::exchange(copied, collector.order().copied) != collector.order().copied) moved_at = loop_.now();
+      // A split that it has waited for ends its shard's connection for a moment.
+      if (!find_unheard(collector)) heard_all_at = loop_.now();
       const Duration overdue = loop_.now() - moved_at - kPatience;
-      if (overdue > 0s && (find_unheard(collector) ||
+      if (overdue > 0s && (loop_.now() - heard_all_at > kPatience ||
                            overdue > any_view().spec.tuning.silence_ms * 1ms * archiver::kSilencesForAMove))
         throw Failure(TESSERA_UNAVAILABLE, explain(collector));
     }
