@@ -8,8 +8,8 @@
 
 **Fix.** The copy with the later batch now wins. If that one is damaged, another will do only if it has every change that the damaged one can have confirmed. Otherwise the restore needs `--allow-older`.
 
-On a disk that is the only copy, such a batch still looks torn. Telling the two apart would take a second `fdatasync` for each batch, and would not bring the write back.
+On a disk that is the only copy, such a batch still looked torn. So the head is now synced before its batches are confirmed, which costs a second `fdatasync` for each message. That cannot bring the write back, but the restore names the damage.
 
 **Cost.** After a power cut under load, a cold start waits for the operator if the copy that was a moment ahead is damaged.
 
-**Tests.** The script, and the stories `AnArchiveLosesItsLastMoments` and `TheBetterArchiveIsDamaged`.
+**Tests.** The script, and the stories `AnArchiveLosesItsLastMoments` and `TheBetterArchiveIsDamaged`. `ArchiveFiles.TellAConfirmedBatchThatIsDamagedFromATornOne` was seen to fail without the second sync.

@@ -10,4 +10,4 @@
 
 **Cost.** A scrub now uses the disk, at its pace of 200 MB/s.
 
-**Tests.** The script, which needs a loop device. `ArchiveFiles.ThatWereRemovedFailTheirScrub` fails without the same call.
+**Tests.** The script, which needs a loop device. `ArchiveFiles.AreScrubbedAsTheMediumHasThem` has a disk whose cache differs from its medium, and was seen to fail without the fix.

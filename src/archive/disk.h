@@ -33,6 +33,11 @@ class Disk {
   // Makes the file's bytes and its name outlast a power cut.
   virtual void sync(const std::string& file) = 0;
   virtual void remove(const std::string& file) = 0;
+  // Writes and syncs bytes of a file that another thread may be adding to, or may have removed.
+  virtual void mend(const std::string& file, uint64_t offset, Bytes bytes) {
+    write(file, offset, bytes);
+    sync(file);
+  }
   // Makes the next reads of the file come from the medium, as they would after a power cut.
   virtual void uncache(const std::string& /*file*/) {}
 };

@@ -10,7 +10,7 @@ namespace tessera::archiver {
 
 constexpr uint64_t kFirstBatchAt = 4096;
 
-// It is written again after each sync, so it may be one sync behind. Before `synced_bytes` a bad batch is
+// It is synced after the batches, and before they are confirmed. So before `synced_bytes` a bad batch is
 // damaged, and behind them it is the torn end of the file.
 struct FileHead {
   uint64_t checksum = 0;

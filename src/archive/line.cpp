@@ -42,13 +42,18 @@ std::map<uint64_t, std::string> find_past(std::span<const std::string> names, ui
   return files;
 }
 
+// The next that is sound. A damaged one does not tell its size.
 std::optional<Line> read_at(Disk& disk, const std::string& file, uint64_t& offset) {
-  LineHead head;
-  if (!disk.read(file, offset, mutable_bytes_of(head))) return std::nullopt;
-  std::string buffer(head.bytes(), '\0');
-  if (!disk.read(file, std::exchange(offset, offset + buffer.size()), buffer)) return std::nullopt;
-  Bytes bytes = buffer;
-  return Line::decode(bytes);
+  for (LineHead head; disk.read(file, offset, mutable_bytes_of(head)); offset += alignof(Line::Shard)) {
+    if (head.magic != LineHead{}.magic) continue;
+    std::string buffer(head.bytes(), '\0');
+    Bytes bytes = buffer;
+    std::optional<Line> line = disk.read(file, offset, buffer) ? Line::decode(bytes) : std::nullopt;
+    if (!line) continue;
+    offset += buffer.size();
+    return line;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -152,6 +157,7 @@ void LineFiles::write(const Line& line) {
   }
   const std::string bytes = line.encode();
   disk_.write(past_name(cluster_id_, past_began_ms_), past_bytes_, bytes);
+  disk_.sync(past_name(cluster_id_, past_began_ms_));
   past_bytes_ += bytes.size();
 }
 

@@ -21,8 +21,7 @@ bool repair(Disk& disk, const File& file, const Place& place, std::span<const Na
   for (const NamedDisk& other : others) {
     const std::optional<Bytes> payload = borrow(*other.disk, file.head.source, place.header, buffer);
     if (!payload) continue;
-    disk.write(file.name, place.offset + sizeof place.header, *payload);
-    disk.sync(file.name);
+    disk.mend(file.name, place.offset + sizeof place.header, *payload);
     return true;
   }
   return false;

@@ -13,8 +13,10 @@ ShardFiles::ShardFiles(Disk& disk, const Source& source, uint64_t slack_bytes)
     disk_.remove(files_.back().name);
     files_.pop_back();
   }
+  if (files_.empty()) return;
   // The last process may have died between a write and its sync.
-  if (!files_.empty()) disk_.sync(files_.back().name);
+  disk_.sync(files_.back().name);
+  if (!files_.back().damaged) save_head(files_.back());
 }
 
 Receipt ShardFiles::receipt() const {
@@ -70,8 +72,7 @@ void ShardFiles::begin_file(const Source& source, const BatchHeader& first) {
     disk_.truncate(files_.back().name, files_.back().head.synced_bytes);
     disk_.sync(files_.back().name);
   }
-  write_head(file);
-  disk_.sync(file.name);
+  save_head(file);
   files_.push_back(std::move(file));
 }
 
@@ -86,12 +87,13 @@ void ShardFiles::save(File next, Bytes batches) {
     throw;
   }
   file = std::move(next);
-  write_head(file);
+  save_head(file);
 }
 
-void ShardFiles::write_head(File& file) {
+void ShardFiles::save_head(File& file) {
   file.head.checksum = checksum_of(file.head);
   disk_.write(file.name, 0, bytes_of(file.head));
+  if (file.head.synced_bytes == kFirstBatchAt || !TESSERA_MUTANT(receipt_before_sync)) disk_.sync(file.name);
 }
 
 bool ShardFiles::mend_head(uint64_t serial) {
@@ -100,8 +102,7 @@ bool ShardFiles::mend_head(uint64_t serial) {
   if (file.damaged ||
       (disk_.read(file.name, 0, mutable_bytes_of(stored)) && stored.checksum == checksum_of(stored)))
     return false;
-  write_head(file);
-  disk_.sync(file.name);
+  save_head(file);
   return true;
 }
 

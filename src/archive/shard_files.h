@@ -34,7 +34,7 @@ class ShardFiles {
  private:
   void begin_file(const Source& source, const BatchHeader& first);
   void save(File next, Bytes batches);
-  void write_head(File& file);
+  void save_head(File& file);
 
   Disk& disk_;
   uint64_t slack_bytes_;

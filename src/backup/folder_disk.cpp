@@ -24,6 +24,15 @@ net::Descriptor open_folder(const fs::path& path) {
 
 void sync_folder(const fs::path& path) { or_refuse(::fsync(open_folder(path).get()), "sync", path); }
 
+void write_all(int fd, uint64_t offset, Bytes bytes, const fs::path& path) {
+  while (!bytes.empty()) {
+    const size_t put =
+        or_refuse(::pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write", path);
+    bytes.remove_prefix(put);
+    offset += put;
+  }
+}
+
 }  // namespace
 
 void make_folder(const fs::path& path) {
@@ -77,13 +86,15 @@ bool FolderDisk::read(const std::string& file, uint64_t offset, MutableBytes int
 }
 
 void FolderDisk::write(const std::string& file, uint64_t offset, Bytes bytes) {
+  write_all(open(file, true), offset, bytes, root_ / file);
+}
+
+// The kernel tells each descriptor of a failed write only once, so this leaves the writer's alone.
+void FolderDisk::mend(const std::string& file, uint64_t offset, Bytes bytes) {
   const fs::path path = root_ / file;
-  for (const int fd = open(file, true); !bytes.empty();) {
-    const size_t put =
-        or_refuse(::pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write", path);
-    bytes.remove_prefix(put);
-    offset += put;
-  }
+  const net::Descriptor own(or_refuse(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open", path));
+  write_all(own.get(), offset, bytes, path);
+  or_refuse(::fdatasync(own.get()), "sync", path);
 }
 
 void FolderDisk::truncate(const std::string& file, uint64_t size) {

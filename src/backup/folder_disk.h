@@ -28,6 +28,7 @@ class FolderDisk final : public archiver::Disk {
   void truncate(const std::string& file, uint64_t size) override;
   void sync(const std::string& file) override;
   void remove(const std::string& file) override;
+  void mend(const std::string& file, uint64_t offset, Bytes bytes) override;
   void uncache(const std::string& file) override;
 
  private:

@@ -14,6 +14,40 @@ using backup::FolderDisk;
 using testing::HasSubstr, testing::ThrowsMessage;
 using Keys = std::map<std::string, std::string>;
 
+// It keeps what a power cut would leave of each file.
+class WatchedDisk final : public Disk {
+ public:
+  explicit WatchedDisk(FolderDisk& real) : real_(real) {}
+
+  std::vector<std::string> list(const std::string& folder) override { return real_.list(folder); }
+  bool read(const std::string& file, uint64_t offset, MutableBytes into) override {
+    before_read();
+    return real_.read(file, offset, into);
+  }
+  void write(const std::string& file, uint64_t offset, Bytes bytes) override {
+    real_.write(file, offset, bytes);
+    medium.try_emplace(file);
+  }
+  void truncate(const std::string& file, uint64_t size) override { real_.truncate(file, size); }
+  void sync(const std::string& file) override { medium[file] = support::read_file(real_.root() / file); }
+  void remove(const std::string& file) override {
+    real_.remove(file);
+    medium.erase(file);
+  }
+  void uncache(const std::string& file) override {
+    support::write_file(real_.root() / file, medium.at(file));
+  }
+  void cut_power() {
+    for (const auto& [file, bytes] : medium) uncache(file);
+  }
+
+  std::map<std::string, std::string> medium;
+  std::function<void()> before_read = [] {};
+
+ private:
+  FolderDisk& real_;
+};
+
 class ArchiveFiles : public testing::Test {
  public:
   std::string next_batch(const std::vector<Entry>& entries, uint32_t mark = BatchHeader::kNone) {
@@ -199,6 +233,57 @@ TEST_F(ArchiveFiles, ThatWereRemovedFailTheirScrub) {
   const File file = find_files(disk, source.cluster_id, {}).at(0);
   std::filesystem::remove(path());
   EXPECT_THAT(scrub_file(disk, file, {}, [](uint64_t) {}).damage, testing::Optional(HasSubstr("removed")));
+}
+
+TEST_F(ArchiveFiles, AreScrubbedAsTheMediumHasThem) {
+  WatchedDisk watched(disk);
+  ShardFiles files(watched, source, 0);
+  files.append(source, next_batch({{"key", "value"}}, BatchHeader::kBeginsBase));
+  const File file = files.all().back();
+  watched.medium.at(file.name).back() ^= 1;
+  EXPECT_THAT(scrub_file(watched, file, {}, [](uint64_t) {}).damage,
+              testing::Optional(HasSubstr("shard-0.1")));
+}
+
+TEST_F(ArchiveFiles, ThatAreSupersededDuringTheirRepairStayRemoved) {
+  add_base({{"key", "value"}});
+  const support::TempDir elsewhere;
+  std::filesystem::copy(folder.path(), elsewhere.path(), std::filesystem::copy_options::recursive);
+  FolderDisk copy(elsewhere.path(), FolderDisk::Access::kRead);
+  const File file = find_files(disk, source.cluster_id, {}).at(0);
+  disk.write(file.name, file.head.synced_bytes - 1, "!");
+  WatchedDisk other(copy);
+  other.before_read = [&] { disk.remove(file.name); };
+  scrub_file(disk, file, std::array{NamedDisk{"other", &other}}, [](uint64_t) {});
+  EXPECT_EQ(count_files(), 0);
+}
+
+TEST_F(ArchiveFiles, TellAConfirmedBatchThatIsDamagedFromATornOne) {
+  add_base({{"key", "old"}});
+  WatchedDisk watched(disk);
+  ShardFiles(watched, source, 0).append(source, next_batch({{"key", "synced"}}));
+  watched.medium.at(new_file(source, 1).name).back() ^= 1;
+  watched.cut_power();
+  EXPECT_THAT([&] { keys(); }, ThrowsMessage<Refusal>(HasSubstr("shard-0.1 is damaged")));
+}
+
+TEST_F(ArchiveFiles, KeepTheLinesOfThePastThroughAPowerCutAndBehindADamagedOne) {
+  WatchedDisk watched(disk);
+  LineFiles drawn(watched, source.cluster_id);
+  const std::string past = folder_of(source.cluster_id) + "/past." + std::to_string(number);
+  for (; lines < 8; number += 1000)
+    drawn.write({++lines, {{source.slice, 1, 3, stream, number, number, number, number, number}}});
+  const auto serial_before_the_last_two = [&] {
+    watched.cut_power();
+    return read_line(disk, source.cluster_id, number - 3000).value_or(Line()).serial;
+  };
+  ASSERT_EQ(serial_before_the_last_two(), 6);
+  std::string& bytes = watched.medium.at(past);
+  for (size_t at = 0; at < bytes.size() / 4; ++at) {
+    bytes[at] ^= 2;
+    ASSERT_EQ(serial_before_the_last_two(), 6) << "byte " << at;
+    bytes[at] ^= 2;
+  }
 }
 
 TEST_F(ArchiveFiles, DropABatchThatAFailedSaveLeftBeforeTheNextBase) {
