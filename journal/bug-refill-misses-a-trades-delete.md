@@ -11,4 +11,4 @@ A scan that failed after a restore with `--allow-torn` had been seen earlier.
 
 **Cost.** A refill also sends a delete for each key that has expired.
 
-**Tests.** Both scripts, and the story `ADecisionIsLostBeforeItsDeleteIsFinished`, with the mutant `cut_drops_absent_keys`. The second script is statistical, and passed its one run without the fix, so its cause comes from reading.
+**Tests.** Both scripts, and the story `ADecisionIsLostBeforeItsDeleteIsFinished`, with the mutant `cut_drops_absent_keys`. The second script is statistical, and passed its one run without the fix. `torn-insert-stays-lost` leaves nothing to chance, and was seen to fail without the fix.
