@@ -6,7 +6,7 @@
 
 **Cause.** The backup's note of the prefixes was out of date, and the archive's restore kept the keys that it found.
 
-**Fix.** There the archive's restore now replaces all keys of its prefixes, and deletes those that it lacks. No client has seen them, and its client stops once the shards open. A scan has no note and ends the loss, after which the archive's restore is refused without `--overwrite`.
+**Fix.** There the archive's restore now replaces all keys of its prefixes, and deletes those that it lacks. No client has seen them, and its client stops once the shards open. A backup with no note was `scan-backup-keeps-the-archive-out`.
 
 **Cost.** One more scan of the new cluster.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A named copy that is silent, or whose lines are all damaged, makes the restore refuse. While a loss is open, the restore also asks the archivers that the cluster lists, and needs a distinct copy for each. `--allow-older` overrides both.
 
-Trusting any one listed archiver was rejected, because its disk may have gone back. A folder does not say whose it is, and an accepted loss clears the views' lists of streams. So a folder that the operator names stands for a silent archiver.
+Trusting any one listed archiver was rejected, because its disk may have gone back. A folder that the operator names stands for a silent archiver, unless it is another's (`former-archivers-folder-passes`).
 
 **Cost.** One archiver out of two is now enough only with `--allow-older`. Asking a dark machine takes 10 s.
 

@@ -53,7 +53,8 @@ Task<std::optional<Bytes>> Pipe::receive(Duration patience) {
 bool Pipe::fill(MutableBytes into) {
   const Transfer got = into.empty() ? Transfer{} : stream_->receive(into.subspan(received_));
   if (got.error != StreamError::kNone) fail(fault_of(got.error));
-  if (got.bytes > 0) moved_at_ = env_.now();
+  // A peer gains no time by trickling until it has proved the secret.
+  if (got.bytes > 0 && awaits_ != Awaits::kSetUp) moved_at_ = env_.now();
   received_ += got.bytes;
   if (!stream_ || received_ < into.size()) return false;
   received_ = 0;

@@ -20,6 +20,10 @@ struct Copy {
   NamedDisk at;
   Line line;
 
+  bool may_be_of(const std::string& archiver) const {
+    const auto fits = [&](const Line::Shard& shard) { return may_be_stream_of(archiver, shard.stream); };
+    return at.may_be_listed && std::ranges::all_of(line.shards, fits);
+  }
   // No two archivers get the same stream.
   bool is_same_as(const Copy& other) const {
     return std::ranges::find_first_of(line.shards, other.line.shards, {}, &Line::Shard::stream,
@@ -96,12 +100,13 @@ class Reading {
     }
     std::vector<Copy> listed;
     for (const Copy& copy : copies_) {
-      if (copy.at.may_be_listed && std::ranges::none_of(listed, std::bind_front(&Copy::is_same_as, &copy)))
+      if (std::ranges::any_of(wish_.listed, std::bind_front(&Copy::may_be_of, &copy)) &&
+          std::ranges::none_of(listed, std::bind_front(&Copy::is_same_as, &copy)))
         listed.push_back(copy);
     }
     if (std::ranges::all_of(listed, [](const Copy& copy) { return copy.line.shards.empty(); }))
       listed.clear();
-    if (listed.size() < wish_.listed)
+    if (listed.size() < wish_.listed.size())
       admit_older("",
                   "without the copy of each archiver that the cluster lists, synced writes may be missing");
   }

@@ -11,7 +11,7 @@ namespace tessera::archiver {
 struct NamedDisk {
   std::string name;
   Disk* disk;
-  bool may_be_listed = true;  // See Wish::listed. A folder does not say whose it is.
+  bool may_be_listed = true;  // See Wish::listed. Only its streams say whose a folder is.
   bool is_needed = true;      // Otherwise another of the disks may be the same archiver's.
 };
 
@@ -20,9 +20,9 @@ struct Wish {
   // Each key's last state counts, whatever the other shards have. That suits a cluster which has lost only
   // some of its keys.
   bool latest = false;
-  std::vector<View> views;  // Of that cluster.
-  KeyFilter wanted;         // Empty is all.
-  size_t listed = 0;        // The cluster has so many archivers, and the copy of each must be seen.
+  std::vector<View> views;          // Of that cluster.
+  KeyFilter wanted;                 // Empty is all.
+  std::vector<std::string> listed;  // The cluster's archivers. The copy of each must be seen.
   // A shard may be much older than `until_ms`, or lack what a silent or damaged copy has.
   bool allows_older = false;
   bool allows_torn = false;  // See Cut::torn.

@@ -12,6 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::string path_of(const net::Descriptor& file) { return "/proc/self/fd/" + std::to_string(file.get()); }
+
 // Nothing may be written before the end has shown that all of it has come.
 net::Descriptor spool_input() {
   const std::string folder = fs::temp_directory_path();
@@ -19,6 +21,7 @@ net::Descriptor spool_input() {
   net::Descriptor file(::mkostemp(name.data(), O_CLOEXEC));
   if (!file.is_open()) throw file_failure("cannot write in " + folder);
   ::unlink(name.c_str());
+  uint64_t size = 0;
   for (std::vector<char> buffer(kMiB);; check_interruption()) {
     if (pollfd input{STDIN_FILENO, POLLIN, 0}; ::poll(&input, 1, 100) <= 0) continue;
     const ssize_t got = ::read(STDIN_FILENO, buffer.data(), buffer.size());
@@ -29,6 +32,9 @@ net::Descriptor spool_input() {
       if (wrote < 0) throw file_failure("cannot keep standard input in " + folder);
       rest.remove_prefix(wrote);
     }
+    // This throws if the input is no backup, which might fill the disk.
+    if (size < sizeof(FileHeader) && size + got >= sizeof(FileHeader)) std::ignore = Reader(path_of(file));
+    size += got;
   }
 }
 
@@ -39,7 +45,7 @@ Origin::Origin(const std::vector<std::string>& names, const std::function<Secret
     const std::vector<std::string> inside = list_shard_files(name);
     if (std::error_code unknown; name == "-") {
       spool_ = spool_input();
-      files_.push_back("/proc/self/fd/" + std::to_string(spool_.get()));
+      files_.push_back(path_of(spool_));
     } else if (!inside.empty()) {
       files_.insert(files_.end(), inside.begin(), inside.end());
     } else if (fs::is_directory(name, unknown) || names_an_archiver(name)) {

@@ -87,10 +87,11 @@ bool finish_refill(Admin& admin, Refill done) {
   return true;
 }
 
-bool finish_backups_restore(Admin& admin, const Refill& left_out) {
+bool finish_backups_restore(Admin& admin, const Refill& left_out, bool needs_archive) {
   const uint64_t id = admin.spec().geometry.cluster_id;
   admin.write_notes({{backed_up_key(id), "yes"}, {left_out_key(id), archive::encode(left_out)}});
   const Refill done = admin.spec().refill;
+  if (needs_archive && done.loss != left_out.loss) return false;
   if (!covers(done.loss == left_out.loss ? done.prefixes : Prefixes(), left_out.prefixes)) return false;
   settle_loss(admin, left_out.loss);
   return true;

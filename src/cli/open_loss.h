@@ -28,7 +28,7 @@ void settle_loss(Admin& admin, uint64_t loss);
 // The archive's keys with those prefixes are back. They serve from now on in any case.
 bool finish_refill(Admin& admin, Refill done);
 // A backup's keys are back, but for those with these prefixes.
-bool finish_backups_restore(Admin& admin, const Refill& left_out);
+bool finish_backups_restore(Admin& admin, const Refill& left_out, bool needs_archive);
 
 constexpr const char* kOthersAwaitBackup =
     "The keys that the archive lacks answer \"lost\" until you restore a backup with --keep-existing, or "

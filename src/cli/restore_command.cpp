@@ -125,6 +125,11 @@ Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, cons
                                                                     : spec.archiving.prefixes;
 }
 
+// Nothing tells a new cluster whether the old one had an archive, which may have begun after the backup.
+bool may_await_an_archive(const Flags& flags, const cli::OpenLoss& loss) {
+  return loss.is_of_new_cluster && loss.awaits_archive() && !flags.without_archive;
+}
+
 // Once a loss has ended, a key that is in the archive and not in the cluster has been deleted.
 void require_lost_keys(const Flags& flags, const Origin& origin, const cli::OpenLoss& loss) {
   if (!origin.is_archive() || flags.overwrite || !flags.at.empty() || loss.awaits_archive()) return;
@@ -164,7 +169,7 @@ void restore_from(const Flags& flags, Origin& origin) {
   const Archiving& archiving = loss.spec.archiving;
   if (is_awaited && flags.at.empty() && origin.is_archive_of(loss.spec.geometry.cluster_id)) {
     origin.archive().consult(archiving.archivers, config.client.secret);
-    wish.listed = archiving.archivers.size();
+    wish.listed = archiving.archivers;
   }
   origin.verify(wish, flags.part, flags.threads);
 
@@ -199,7 +204,8 @@ void restore_from(const Flags& flags, Origin& origin) {
   }
   const bool has_ended =
       admin && (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
-                                    : cli::finish_backups_restore(*admin, {loss.number, left_out}));
+                                    : cli::finish_backups_restore(*admin, {loss.number, left_out},
+                                                                  may_await_an_archive(flags, loss)));
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
@@ -208,6 +214,10 @@ void restore_from(const Flags& flags, Origin& origin) {
     std::cout << "The archived keys were left out, and the loss is still open. Now restore the archive with "
                  "--keep-existing. If it is gone, restore this backup again with --keep-existing "
                  "--without-archive.\n";
+  } else if (admin && !origin.is_archive()) {
+    std::cout << "The loss is still open. If the old cluster had an archive, now restore that with "
+                 "--keep-existing. "
+                 "Otherwise run `tessera restore --finish --without-archive`.\n";
   } else if (admin) {
     std::cout << cli::kOthersAwaitBackup << ".\n";
   } else {
@@ -219,10 +229,11 @@ void finish(const Flags& flags) {
   cli::Admin admin(keeper::require_config_with_etcd());
   const cli::OpenLoss loss = cli::await_open_loss(admin.config());
   if (loss.number == 0) throw Failure(TESSERA_CONFLICT, "nothing awaits a restore");
-  if (!cli::finish_backups_restore(admin, {loss.number, left_to_the_archive(flags, loss, {})})) {
+  if (!cli::finish_backups_restore(admin, {loss.number, left_to_the_archive(flags, loss, {})},
+                                   may_await_an_archive(flags, loss))) {
     throw Failure(TESSERA_CONFLICT,
-                  "the loss stays open until the archive has been restored with --keep-existing. To give its "
-                  "keys up, add --without-archive");
+                  "the loss stays open until the archive has been restored with --keep-existing. If there is "
+                  "none, or to give its keys up, add --without-archive");
   }
   std::cout << "The keys that have not been restored are now absent.\n";
 }
@@ -259,13 +270,19 @@ void tessera::cli::add_restore_command(CLI::App& app) {
   command.add_flag("--allow-torn", flags->allow_torn,
                    "Go on although a transaction is left in part, and name its keys");
   command.add_flag("--without-archive", flags->without_archive,
-                   "After a loss, take the archived keys from the backup too, because the archive is gone");
+                   "After a loss, take all keys from the backup, because there is no archive to follow");
   command.add_option("--key", flags->keys, "Restore only this key")
       ->allow_extra_args(false)
       ->excludes("--part");
   command.add_option("--prefix", flags->prefixes, "Restore only the keys that start with this")
       ->allow_extra_args(false)
+      ->check(
+          [](const std::string& text) { return text.empty() ? "it is empty; --all chooses every key" : ""; })
       ->excludes("--part");
+  command
+      .add_flag_callback(
+          "--all", [flags] { flags->prefixes = {""}; }, "Choose every key, as --prefix chooses some")
+      ->excludes("--prefix", "--part");
   command
       .add_flag("--finish", flags->finish,
                 "End a restore in parts, and make the keys that are still lost absent")

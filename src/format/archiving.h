@@ -54,6 +54,16 @@ struct Refill {
   void fields(auto& io) { io(loss, prefixes); }
 };
 
+// A stream's id has a hash of its archiver's address above 40 random bits, so a folder tells whose it is. The
+// ids of keepers of 0.4.0 are odd, and tell nothing.
+constexpr int kStreamOwnerAt = 40;
+inline uint64_t new_stream_id(Bytes archiver, uint64_t random) {
+  return (checksum(archiver) << kStreamOwnerAt) | (random >> (64 - kStreamOwnerAt) & ~uint64_t{1}) | 2;
+}
+inline bool may_be_stream_of(Bytes archiver, uint64_t id) {
+  return id % 2 != 0 || (id ^ new_stream_id(archiver, 0)) >> kStreamOwnerAt == 0;
+}
+
 // A view's promise that an archiver's stream of a shard has every change that has left the log. The next
 // keeper can therefore go on with it.
 struct ListedStream {

@@ -215,6 +215,18 @@ TEST(Archive, BringsItsKeysBackAfterABackupHasBroughtTheOthers) {
   EXPECT_EQ(client.sync("item:kept", UINT64_MAX).status, TESSERA_UNKNOWN);
 }
 
+// A power cut takes etcd's data too, and the archiver stays down.
+void start_again_for_a_restore(const LocalCluster& cluster) {
+  const std::vector<std::string> nodes = kill_all_at_once(cluster);
+  ASSERT_GT(fs::remove_all(cluster.dir() / "etcd/member"), 0);
+  for (const std::string& node : nodes) {
+    if (node != "archiver-0") cluster.start(node);
+  }
+  ASSERT_THAT(cluster.tessera({"create", "--for-restore", "--shards", "1"}), exits_with(0));
+  ASSERT_TRUE(support::eventually(
+      [&] { return cluster.tessera({"get", "match"}).err.find("restore") != std::string::npos; }));
+}
+
 TEST(Archive, FollowsAWholeBackupIntoAClusterThatWasCreatedForThem) {
   const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
   cluster.start("archiver-0");
@@ -226,20 +238,69 @@ TEST(Archive, FollowsAWholeBackupIntoAClusterThatWasCreatedForThem) {
   ASSERT_THAT(cluster.tessera({"backup", backup}), exits_with(0));
   ASSERT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
   ASSERT_THAT(cluster.tessera({"del", "item:sold", "--sync"}), exits_with(0));
-  const std::vector<std::string> nodes = kill_all_at_once(cluster);
-  ASSERT_GT(fs::remove_all(cluster.dir() / "etcd/member"), 0);
-  for (const std::string& node : nodes) {
-    if (node != "archiver-0") cluster.start(node);
-  }
-  ASSERT_THAT(cluster.tessera({"create", "--for-restore", "--shards", "1"}), exits_with(0));
-  ASSERT_TRUE(support::eventually(
-      [&] { return cluster.tessera({"get", "match"}).err.find("restore") != std::string::npos; }));
+  ASSERT_NO_FATAL_FAILURE(start_again_for_a_restore(cluster));
   for (const fs::path& origin : {backup, cluster.dir() / "archive/archiver-0"})
     ASSERT_THAT(cluster.tessera({"restore", origin, "--keep-existing"}), exits_with(0));
   Client client({cluster.config()});
   EXPECT_EQ(client.get("match").value, "old");
   EXPECT_EQ(client.get("item:kept").value, "new");
   EXPECT_TRUE(client.get("item:sold").absent());
+}
+
+TEST(Archive, FollowsBackupsThatDoNotKnowOfItIntoANewCluster) {
+  const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
+  for (const char* key : {"item:kept", "item:sold", "match"})
+    ASSERT_THAT(cluster.tessera({"put", key, "old"}), exits_with(0));
+  const fs::path older = cluster.dir() / "older";
+  const fs::path scan = cluster.dir() / "scan";
+  ASSERT_THAT(cluster.tessera({"backup", older}), exits_with(0));
+  cluster.start("archiver-0");
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+              exits_with(0));
+  ASSERT_THAT(cluster.tessera({"backup", scan, "--scan"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"del", "item:sold", "--sync"}), exits_with(0));
+  ASSERT_NO_FATAL_FAILURE(start_again_for_a_restore(cluster));
+  for (const fs::path& backup : {older, scan}) {
+    ASSERT_THAT(cluster.tessera({"restore", backup, "--keep-existing"}), exits_with(0));
+    ASSERT_THAT(cluster.tessera({"get", "item:kept"}).err, HasSubstr("restore"));
+  }
+  EXPECT_THAT(cluster.tessera({"restore", "--finish"}).err, HasSubstr("--without-archive"));
+  ASSERT_THAT(cluster.tessera({"restore", cluster.dir() / "archive/archiver-0", "--keep-existing"}),
+              exits_with(0));
+  EXPECT_EQ(cluster.tessera({"get", "match"}).out, "old");
+  EXPECT_EQ(cluster.tessera({"get", "item:kept"}).out, "new");
+  EXPECT_THAT(cluster.tessera({"get", "item:sold"}), exits_with(1));
+}
+
+TEST(Archive, IsNotAwaitedByANewClusterWhoseOperatorSaysThatThereIsNone) {
+  const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
+  const fs::path backup = cluster.dir() / "backup";
+  ASSERT_THAT(cluster.tessera({"put", "match", "old"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"backup", backup}), exits_with(0));
+  ASSERT_NO_FATAL_FAILURE(start_again_for_a_restore(cluster));
+  ASSERT_THAT(cluster.tessera({"restore", backup, "--keep-existing", "--without-archive"}), exits_with(0));
+  EXPECT_EQ(cluster.tessera({"get", "match"}).out, "old");
+  EXPECT_THAT(cluster.tessera({"get", "other"}), exits_with(1));
+}
+
+TEST(Archive, OfAFormerArchiverDoesNotStandForThatOfASilentOne) {
+  const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
+  for (const char* node : {"archiver-0", "archiver-1"}) {
+    cluster.start(node);
+    ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address(node), "--all"}), exits_with(0));
+    ASSERT_THAT(cluster.tessera({"put", "key", node, "--sync"}), exits_with(0));
+  }
+  for (const std::string& node : kill_all_at_once(cluster)) {
+    if (!node.starts_with("archiver")) cluster.start(node);
+  }
+  ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"accept-loss", "--yes"}).code == 0; }));
+  const auto restore = [&](const char* node) {
+    return cluster.tessera({"restore", cluster.dir() / "archive" / node, "--keep-existing"});
+  };
+  ASSERT_THAT(restore("archiver-0").err, HasSubstr("--allow-older"));
+  ASSERT_THAT(restore("archiver-1"), exits_with(0));
+  EXPECT_EQ(cluster.tessera({"get", "key"}).out, "archiver-1");
 }
 
 TEST(Archive, PutsOnePlayerBackAsItWas) {

@@ -225,7 +225,7 @@ void Feed::take(const Receipt& receipt) {
     if (receipt.wants_base != 0 && !scan_) begin_base();
   } else {
     drop_stream("its disk does not have what was sent to it");
-    start_.stream.id = owner_.env().random() | 1;
+    start_.stream.id = new_stream_id(start_.address, owner_.env().random());
     previous_ = 0;
     begin_base();
   }

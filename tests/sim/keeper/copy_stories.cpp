@@ -79,7 +79,8 @@ void the_better_copy_is_silent(Stage& stage) {
   const Disk& stale = stage.archivers[1].disk;
   Disk good = stage.archivers[0].disk;
   player.expect_restored(good, stale, "sword and cap");
-  expect(player.restore({stale, stale}, {.listed = 2}).find(kRefused) != std::string::npos,
+  const std::vector both{stage.archivers[0].machine.name, stage.archivers[1].machine.name};
+  expect(player.restore({stale, stale}, {.listed = both}).find(kRefused) != std::string::npos,
          "one copy does not pass for two");
   good.is_silent = true;
   player.expect_restored(good, stale, kRefused);
