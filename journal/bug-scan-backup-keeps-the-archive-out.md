@@ -13,3 +13,16 @@ Noting the prefixes in a scan was rejected, because it does nothing for a backup
 **Cost.** An operator who has no archive must say so.
 
 **Test.** `Archive.FollowsBackupsThatDoNotKnowOfItIntoANewCluster`, which was seen to fail before the fix.
+
+## The same cause elsewhere
+
+An independent test of the operator's tools found six more. Each has a script of its name, which failed for its finder before the fix.
+
+| bug | how it showed | fix |
+|---|---|---|
+| `last-releases-backup-keeps-the-archive-out`, `finish-gives-up-a-new-clusters-archive` | No backup of 0.4.0 names its archive, and `--finish` knew of none. | The one above. |
+| `second-cut-keeps-the-archive-out` | A second loss made the cluster count as an old one. | It is new until it has opened. |
+| `old-etcd-keeps-the-archive-out` | An old etcd lacked a prefix, so the backup wrote those keys, and the archive kept them. | A backup also leaves out the prefixes that it has noted. If it has written archived keys all the same, and no client has seen them, the archive replaces them. |
+| `repeated-restore-doubles-sold-items`, `cut-in-an-upgrade-doubles-sold-items` | Once the loss had ended, a backup brought back archived keys that synced trades had deleted. | In a cluster that has had a loss, `--keep-existing` goes on leaving them out. A new cluster that archives nothing yet refuses. |
+
+If a prefix has been dropped since the backup, and the backup is restored first, it must be restored again after the archive. It says so.

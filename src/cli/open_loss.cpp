@@ -45,8 +45,11 @@ OpenLoss await_open_loss(const Config& config) {
   for (const ShardStatus& shard : status.shards) {
     if (shard.losses_settled < shard.losses_accepted) loss = std::max(loss, shard.losses_accepted);
   }
-  return {loss,         std::ranges::all_of(status.shards, &ShardStatus::awaits_restore),
-          status.spec,  loss == 1 && status.spec.starts_lost != 0,
+  const Spec& spec = status.spec;
+  const bool took_all = std::ranges::all_of(status.shards, &ShardStatus::awaits_restore);
+  const bool has_never_opened = loss == 1 || (took_all && spec.losses_settled == 0 && spec.refill.loss == 0);
+  return {loss,         took_all,
+          spec,         has_never_opened && spec.starts_lost != 0,
           status.views, std::ranges::max(status.shards, {}, &ShardStatus::losses_accepted).losses_accepted};
 }
 
@@ -66,11 +69,15 @@ void settle_loss(Admin& admin, uint64_t loss) {
   });
 }
 
-Prefixes owed_prefixes(Admin& admin, uint64_t loss) {
+std::optional<Prefixes> left_out_by_backup(Admin& admin, uint64_t loss) {
   const uint64_t id = admin.spec().geometry.cluster_id;
-  if (admin.read_note(backed_up_key(id)).empty()) return {};
   const Refill left_out = archive::decode<Refill>(admin.read_note(left_out_key(id))).value_or(Refill());
-  return left_out.loss == loss ? left_out.prefixes : Prefixes{""};
+  return left_out.loss == loss ? std::optional(left_out.prefixes) : std::nullopt;
+}
+
+Prefixes owed_prefixes(Admin& admin, uint64_t loss) {
+  if (admin.read_note(backed_up_key(admin.spec().geometry.cluster_id)).empty()) return {};
+  return left_out_by_backup(admin, loss).value_or(Prefixes{""});
 }
 
 // Each of the two records its part before it looks for the other's, since they may run side by side.

@@ -35,6 +35,8 @@ constexpr const char* kOthersAwaitBackup =
     "give "
     "them up with `tessera restore --finish`";
 
+// Empty if no backup has been restored since that loss.
+std::optional<Prefixes> left_out_by_backup(Admin& admin, uint64_t loss);
 // The prefixes that no backup has brought back since that loss, although one may have such keys.
 Prefixes owed_prefixes(Admin& admin, uint64_t loss);
 

@@ -91,8 +91,8 @@ void put_back(const Flags& flags, const Config& config, Source& source, const Pr
   if (spared > 0) std::cout << fmt::format("left {} keys that may not have been archived then\n", spared);
 }
 
-// A new cluster cannot tell a backup's restore which keys the archive has. So the archive replaces whatever
-// it finds of its prefixes, none of which a client has seen.
+// A new cluster or an old etcd cannot tell a backup's restore which keys the archive has. So the archive
+// replaces whatever it finds of its prefixes, none of which a client has seen.
 void replace_unseen_keys(const Flags& flags, ClientSettings client, Source& source, const Prefixes& whole,
                          Restored& tally) {
   client.refills = false;
@@ -114,15 +114,24 @@ void replace_unseen_keys(const Flags& flags, ClientSettings client, Source& sour
   delete_keys(client, {stale.begin(), stale.end()});
 }
 
+// The archive may have ended that loss, and then those of its keys that are absent have been deleted.
+bool follows_a_loss(const Flags& flags, const cli::OpenLoss& loss) {
+  return loss.number == 0 && loss.last_number != 0 && flags.keep_existing && !flags.chooses() &&
+         !flags.without_archive;
+}
+
 // A backup's older values would keep the archive's out, and so would the end of the loss. `noted` is what the
 // backup's cluster archived.
-Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, const Archiving& noted) {
-  if (loss.number == 0 || flags.without_archive) return {};
+Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, const Prefixes& noted) {
+  if (flags.without_archive) return {};
   const Spec& spec = loss.spec;
+  if (loss.number == 0) return follows_a_loss(flags, loss) ? spec.archiving.prefixes : Prefixes();
   if (!loss.awaits_archive()) return spec.refill.prefixes;
   if (spec.refill.loss != 0) return common_prefixes(spec.archiving.prefixes, spec.refill.prefixes);
-  return loss.is_of_new_cluster && spec.archiving.archivers.empty() ? noted.prefixes
-                                                                    : spec.archiving.prefixes;
+  // The cluster may be new, or its etcd older than the backup.
+  Prefixes both = spec.archiving.prefixes;
+  both.insert(both.end(), noted.begin(), noted.end());
+  return both;
 }
 
 // Nothing tells a new cluster whether the old one had an archive, which may have begun after the backup.
@@ -144,6 +153,13 @@ void check_flags(const Flags& flags, const Config& config, const Origin& origin,
   if (needs_no_keys && !flags.is_whole())
     throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
   require_lost_keys(flags, origin, loss);
+  if (!origin.is_archive() && follows_a_loss(flags, loss) && loss.spec.starts_lost != 0 &&
+      loss.spec.archiving.archivers.empty()) {
+    throw Failure(
+        TESSERA_CONFLICT,
+        "the restore for which this cluster was created has ended, so nothing was restored. To bring "
+        "back keys that have been deleted since the backup, pass --without-archive");
+  }
   if (needs_no_keys && cluster_has_keys(config.client)) {
     throw Failure(TESSERA_CONFLICT,
                   "the cluster already has keys, so nothing was restored. Pass --overwrite to "
@@ -177,7 +193,7 @@ void restore_from(const Flags& flags, Origin& origin) {
   const Prefixes whole =
       origin.whole_prefixes(fills_new_cluster ? cli::owed_prefixes(*admin, loss.number) : archiving.prefixes);
   const Prefixes left_out =
-      origin.is_archive() ? Prefixes() : left_to_the_archive(flags, loss, origin.archiving());
+      origin.is_archive() ? Prefixes() : left_to_the_archive(flags, loss, origin.archiving().prefixes);
   const auto is_own = [&](Bytes key) { return !has_prefix(left_out, key); };
   FilteredSource source(origin.source(), is_own, false);
   Restored tally;
@@ -185,7 +201,9 @@ void restore_from(const Flags& flags, Origin& origin) {
     if (!flags.keep_existing && flags.is_whole()) sweep(config.client, "", Sweep::kIdsOfAbsentKeys, is_own);
     if (flags.chooses()) {
       put_back(flags, config, source, whole, left_out, tally);
-    } else if (fills_new_cluster) {
+    } else if (fills_new_cluster ||
+               (admin && origin.is_archive() && loss.took_all &&
+                !covers(cli::left_out_by_backup(*admin, loss.number).value_or(whole), whole))) {
       replace_unseen_keys(flags, config.client, source, whole, tally);
     } else {
       restore(config.client, source, flags.threads, flags.overwrite, loss.number != 0, tally);
@@ -209,6 +227,9 @@ void restore_from(const Flags& flags, Origin& origin) {
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
+  if (loss.number == 0 && !left_out.empty())
+    std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
+                 "deleted.\n";
   if (!is_awaited || has_ended) return;
   if (!left_out.empty() && loss.awaits_archive()) {
     std::cout << "The archived keys were left out, and the loss is still open. Now restore the archive with "
@@ -229,7 +250,8 @@ void finish(const Flags& flags) {
   cli::Admin admin(keeper::require_config_with_etcd());
   const cli::OpenLoss loss = cli::await_open_loss(admin.config());
   if (loss.number == 0) throw Failure(TESSERA_CONFLICT, "nothing awaits a restore");
-  if (!cli::finish_backups_restore(admin, {loss.number, left_to_the_archive(flags, loss, {})},
+  const Prefixes noted = cli::left_out_by_backup(admin, loss.number).value_or(Prefixes());
+  if (!cli::finish_backups_restore(admin, {loss.number, left_to_the_archive(flags, loss, noted)},
                                    may_await_an_archive(flags, loss))) {
     throw Failure(TESSERA_CONFLICT,
                   "the loss stays open until the archive has been restored with --keep-existing. If there is "

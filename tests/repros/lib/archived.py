@@ -1,0 +1,67 @@
+"""A cluster that is started by hand, with two archivers."""
+
+import shutil
+import sys
+
+from lib.byhand import ByHand
+from lib.harness import until
+
+ARCHIVERS = {"archiver-0": "127.0.0.1:7200", "archiver-1": "127.0.0.1:7201"}
+
+
+class Archived(ByHand):
+    has_backup = True
+
+    def boot(self, node, members=None):
+        if node not in ARCHIVERS:
+            return super().boot(node, members)
+        words = self.command("archiver", dir=self.dir / node, listen=ARCHIVERS[node])
+        words += ["--secret-file", self.dir / "secret", "--config", self.dir / "cluster.toml"]
+        with open(self.dir / "archivers.log", "a") as log:
+            self.processes[node] = self.spawn(*words, stdout=log, stderr=log)
+
+    def must(self, *words):
+        done = self.run(*words)
+        if done.returncode:
+            sys.exit(f"{words[0]} exited with {done.returncode}: {done.stderr[-300:]}")
+
+    def client(self):
+        """It needs isolate_with_package()."""
+        return sys.modules["tessera"].Client(self.dir / "cluster.toml")
+
+    def archive(self, *prefixes):
+        for node in ARCHIVERS.keys() - self.processes.keys():
+            self.boot(node)
+        self.must("archive", *(f"--to={a}" for a in ARCHIVERS.values()), *(f"--prefix={p}" for p in prefixes))
+
+    def cut_power(self, meanwhile=lambda: None):
+        for process in self.processes.values():
+            process.kill()
+        self.kill(*self.processes)
+        meanwhile()
+        (self.dir / "archivers.log").write_text("")
+        for node in self.processes:
+            self.boot(node)
+
+    def lose_etcd_too(self):
+        self.cut_power(lambda: shutil.rmtree(self.dir / "etcd-0"))
+        until(lambda: self.run("create", "--for-restore", **self.flags).returncode == 0, 60, "create")
+
+    def accept_loss(self):
+        shards = self.flags["shards"]
+        until(lambda: self.run("accept-loss").stdout.count(b"all its keys") == shards, 60, "the loss is seen")
+        self.must("accept-loss", "--yes")
+
+    def await_cold_start(self):
+        until(lambda: "serves again" in (self.dir / "archivers.log").read_text(), 60, "the cold start")
+
+    def lose_blocks(self):
+        until(lambda: b" 0 B to fold" in self.run("status").stdout, 60, "the log is folded")
+        nodes = [self.node_at(address) for address in self.by_duty()[:2]]
+        for node in nodes:
+            self.processes[node].kill()
+        self.kill(*nodes)
+        for node in nodes:
+            self.boot(node)
+        until(lambda: b"segment" in self.run("accept-loss").stdout, 30, "the loss is seen")
+        self.must("accept-loss", "--yes")
