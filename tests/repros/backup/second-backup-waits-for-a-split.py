@@ -2,8 +2,8 @@
 # Marks: test
 """A backup gives up only when the cluster has not answered for 30 s (docs/backup.md).
 
-This is `backup-gives-up-behind-a-waiting-split` in brief. With --silence-ms 10000, the keeper holds the second
-backup back for longer than that, so that a split gets its turn.
+This is `backup-gives-up-behind-a-waiting-split` in brief. With --silence-ms 10000, the keeper holds the
+second backup back for longer than that, so that a split gets its turn.
 """
 
 import time
