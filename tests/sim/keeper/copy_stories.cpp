@@ -1,3 +1,5 @@
+#include "format/guard.h"
+#include "keeper/stream/payloads.h"
 #include "sim/archives.h"
 #include "sim/transaction/market.h"
 
@@ -228,10 +230,34 @@ void an_archiver_dies_before_it_syncs_a_line(Stage& stage) {
   }
 }
 
+// Only a commit between a line's floor and its ceiling shows this, so the story puts one there.
+void a_decision_lists_an_unarchived_key(Stage& stage) {
+  View view = stage.view();
+  view.spec.archiving = {{"archiver"}, {"gold:"}};
+  std::string changed;
+  append_key(changed, "match:1");
+  const Buffer guard = Guard{.decisions = {{{{1, TransactionId::kMark}}, 0, changed}}}.encode();
+  Record commit{.key = "gold:ann", .extensions = guard.bytes()};
+  commit.version = SlotVersion{2 * kEmptySlotJump};
+  Payloads payloads;
+  KeyStates(view, &payloads, nullptr).add(commit);
+  const Payload sent = payloads.take().front();
+  std::vector<archiver::Entry> entries;
+  decode_entries(*sent.bytes, entries);
+  archiver::Histories histories;
+  histories.keys[commit.key].sightings = {{entries.at(0), archiver::KeyHistory::kCeiling}};
+  expect(find_cut(std::array<const archiver::Histories*, 1>{&histories}).dropped == 0,
+         "a restore keeps the commit, and so the key's later trades");
+}
+
 }  // namespace
 
 std::vector<Story> copy_stories() {
   return {
+      {"AnArchivedDecisionListsAnotherKey",
+       a_decision_lists_an_unarchived_key,
+       {},
+       {"decisions_list_other_keys"}},
       {"AnOutageOutlastsAnArchivesRoom", an_outage_outlasts_the_disks_room<false>, kTwoGroups},
       {"AnOutageOutlastsTheRoomOfAnArchiveOfTrades",
        an_outage_outlasts_the_disks_room<true>,
