@@ -33,6 +33,9 @@ def _awaited(
             return pending.result()
         except Error as error:
             raise for_writer(error) if call.writes() and error is not pending._outcome else error
+        finally:
+            if not pending.done() and call.writes():
+                self._pump.note_cancelled(pending)
 
     return method
 
@@ -41,7 +44,7 @@ class AsyncClient(Inspectable):
     """Has the operations of Client, as coroutines. It belongs to the event loop in which it was made.
 
     Requests that start in one turn of the loop share their messages. A write whose task is cancelled may
-    still be applied.
+    still be applied, and later requests on its keys wait until it has ended.
     """
 
     def __init__(self, config: Config = None, **options: Unpack[ClientOptions]) -> None:

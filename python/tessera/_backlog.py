@@ -19,7 +19,9 @@ from ._results import Error
 Submit = Callable[[], Error | None]
 """Returns the library's refusal if that is busy, but not after the deadline."""
 
-_SHARD = re.compile(r"shard \d+:")
+BEHIND_A_CANCELLED_WRITE = "it follows a cancelled write"  # These stand aside as those of one shard do.
+
+_SHARD = re.compile(rf"shard \d+:|{BEHIND_A_CANCELLED_WRITE}")
 
 
 @dataclass(slots=True, eq=False)

@@ -48,6 +48,7 @@ class Connection:
         self.close.atexit = False  # A daemon thread may still be inside a call.
         self.results = (_abi.Result * BATCH_RESULTS)()
         self._next_tag = 0
+        self._writes: dict[int, list[bytes]] = {}  # The keys of those that `run` has in flight, by tag.
         self._in_use = threading.RLock()
         self.waiting: set[object] = set()  # One token for each call that waits for its turn.
         self.timeout: float = self.stats().timeout_ms / 1000
@@ -105,6 +106,10 @@ class Connection:
         Once the library has refused a request as busy, the timeouts of that one and the rest count from the
         call's latest answer, or from its start.
         """
+        if self._writes:
+            deadline = time.monotonic() + timeout
+            self._await_interrupted_writes({key for each in requests for key in each.keys}, deadline)
+            timeout = deadline - time.monotonic()
         # Tags never repeat, so the late results of a call that Ctrl-C ended can be told apart.
         first_tag, count = self._next_tag, len(requests)
         self._next_tag += count
@@ -114,9 +119,14 @@ class Connection:
         while len(answers) + len(failures) < count:
             wait_us, pause_at = 0, min(submitted + _SUBMITS_BETWEEN_POLLS, count)
             while submitted < pause_at:
-                requests[submitted].tag = first_tag + submitted
+                request = requests[submitted]
+                request.tag = tag = first_tag + submitted
+                if request.op not in _abi.READS:
+                    self._writes[tag] = request.keys
                 waited = time.monotonic() - progress_at
-                refusal = self.submit(requests[submitted], timeout - waited if held_back else timeout)
+                refusal = self.submit(request, timeout - waited if held_back else timeout)
+                if refusal:
+                    self._writes.pop(tag, None)
                 if refusal and refusal.status == Status.BUSY:
                     held_back, wait_us = True, RETRY_US
                     break
@@ -128,6 +138,7 @@ class Connection:
             answered = len(answers)
             for i in range(self.poll(wait_us)):
                 result = self.results[i]
+                self._writes.pop(result.tag, None)
                 index = result.tag - first_tag
                 if index < 0:
                     continue
@@ -138,6 +149,16 @@ class Connection:
             if len(answers) > answered:
                 progress_at = time.monotonic()
         return answers, failures
+
+    def _await_interrupted_writes(self, keys: set[bytes], deadline: float) -> None:
+        """They have ended as unknown, but the library would let later requests overtake them."""
+        while self.stats().in_flight:
+            left_us = int((deadline - time.monotonic()) * 1e6)
+            if left_us < 0 or all(map(keys.isdisjoint, self._writes.values())):
+                return
+            for result in self.results[: self.poll(min(left_us, SLICE_US))]:
+                self._writes.pop(result.tag, None)
+        self._writes.clear()  # An interruption can hide a refusal or a result.
 
     def poll(self, wait_us: int) -> int:
         """Returns how many of `results` it has filled."""

@@ -1,7 +1,8 @@
 """Keeps the order of a client's writes to one key, although it has several connections.
 
 The library keeps that order within a connection. So a key is tied to the connection that is writing it, and
-stays tied if the write may still take effect.
+stays tied if the write may still take effect. A read of such a key, or a transaction that has another key
+first, goes to any connection, so the key is first read on its own. That settles the write.
 """
 
 from collections.abc import Callable, Mapping
@@ -24,6 +25,7 @@ def _group_of(key: bytes) -> int:
 class Order:
     def __init__(self) -> None:
         self._tied: dict[int, Connection] = {}
+        self.unsettled: dict[bytes, Connection] = {}  # The keys of unknown writes.
 
     def connection_of(self, key: bytes) -> Connection | None:
         return self._tied.get(_group_of(key))
@@ -45,9 +47,20 @@ class Order:
                 mine.append(number)
             else:
                 others[number] = write
-        answers, failures = connection.run([writes[n] for n in mine], decode, timeout) if mine else ({}, [])
-        if all(failure.status != Status.UNKNOWN for failure in failures):
+        in_doubt = True
+        try:
+            answers, failures = (
+                connection.run([writes[n] for n in mine], decode, timeout) if mine else ({}, [])
+            )
+            in_doubt = any(failure.status == Status.UNKNOWN for failure in failures)
+        finally:
+            if in_doubt:
+                self.unsettled.update({key: connection for n in mine for key in writes[n].keys})
+        if not in_doubt:
             for group in fresh:
                 if self._tied.get(group) is connection:
                     del self._tied[group]
+        for index in answers if self.unsettled and not in_doubt else ():
+            for key in writes[mine[index]].keys:
+                self.unsettled.pop(key, None)
         return {mine[index]: answer for index, answer in answers.items()}, failures, others

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from . import _abi, _functions
-from ._backlog import Backlog
+from ._backlog import BEHIND_A_CANCELLED_WRITE, Backlog
 from ._connection import BATCH_RESULTS, RETRY_US, SLICE_US, Connection, error_of
 from ._operations import Call
 from ._results import Error, OutcomeUnknown, Status, is_foreign
@@ -41,6 +41,7 @@ class Pending(Generic[T]):
         self._call = call
         self._began = time.monotonic()
         self._ends: dict[int, Any] = {}  # An answer or an Error, by the index of its request.
+        self._follows: list[Pending[Any]] = []  # Cancelled writes of its keys.
         self._outcome: tuple[T] | BaseException | None = None
 
     def done(self) -> bool:
@@ -53,6 +54,9 @@ class Pending(Generic[T]):
         if isinstance(self._outcome, BaseException):
             raise self._outcome
         return self._outcome[0]
+
+    def _keys(self) -> set[bytes]:
+        return {key for request in self._call.requests for key in request.keys}
 
     def _conclude(self, connection: Connection) -> tuple[T] | BaseException:
         ends = [self._ends[index] for index in range(len(self._ends))]
@@ -85,6 +89,7 @@ class Pump:
         self._arrivals: deque[Pending[Any]] = deque()  # From signal handlers that have interrupted a use.
         self._unread = 0  # No more than so many of the connection's results are new.
         self._worker = Worker()
+        self._cancelled: dict[bytes, set[Pending[Any]]] = {}  # The unfinished ones, by key.
         self.unfinished: set[Pending[Any]] = set()
         self.ended: dict[Pending[Any], None] = {}  # In order. Its owner empties it.
 
@@ -122,6 +127,11 @@ class Pump:
         except BaseException:
             self.unfinished.discard(pending)
             raise
+
+    def note_cancelled(self, write: Pending[Any]) -> None:
+        """To its caller it has ended as unknown, so later requests on its keys must not overtake it."""
+        for key in write._keys() if write in self.unfinished else ():
+            self._cancelled.setdefault(key, set()).add(write)
 
     def take_ended(self) -> list[Pending[Any]]:
         with self._turn:
@@ -166,6 +176,8 @@ class Pump:
         if pending.done():
             return
         self.unfinished.add(pending)
+        if self._cancelled:
+            pending._follows = [each for key in pending._keys() for each in self._cancelled.get(key, ())]
         for index, request in enumerate(pending._call.requests):
             flight, held = (pending, index), self._held[request.op not in _abi.READS]
             if held or self._submit(flight):
@@ -179,6 +191,10 @@ class Pump:
         if request.tag:
             self._settle(flight, OutcomeUnknown(Status.UNKNOWN, "a signal interrupted the request's start"))
             return None
+        while pending._follows and pending._follows[-1] not in self.unfinished:
+            pending._follows.pop()
+        if pending._follows and time.monotonic() < self._deadline_of(pending):
+            return Error(Status.BUSY, BEHIND_A_CANCELLED_WRITE)
         request.tag = self._last_tag = tag = self._last_tag + 1
         self._flights[tag] = flight
         if pending._call.callback:
@@ -239,3 +255,8 @@ class Pump:
         pending._outcome = outcome
         self.ended[pending] = None
         self.unfinished.discard(pending)
+        pending._follows.clear()
+        for key in pending._keys() & self._cancelled.keys() if self._cancelled else ():
+            self._cancelled[key].discard(pending)
+            if not self._cancelled[key]:
+                del self._cancelled[key]

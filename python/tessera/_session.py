@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from . import _abi
+from . import _abi, _requests
 from ._connection import Connection
 from ._order import Numbered, Order
 from ._results import Error, Status
@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 
 _USUAL = 0  # Spares have the numbers below.
+_BEFORE_ANY_LOSS = 2**64 - 1  # A client that opens in the background has no mark yet.
 
 
 def _identity(path: bytes | None) -> tuple[int, int, int] | None:
@@ -47,6 +48,7 @@ class Session:
         self._order = Order()
         self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
         self.timeout = self._connections[0].timeout
+        self._mark_at_open = self._connections[0].stats().loss_mark or _BEFORE_ANY_LOSS
         self._pid = os.getpid()
         self._thread = _Thread()
         self._closed = False
@@ -74,10 +76,16 @@ class Session:
         failures: list[Error] = []
 
         def run(connection: Connection) -> tuple[dict[int, T], list[Error], Numbered]:
+            # A sync with no mark asks for the losses since its own connection opened.
+            for request in requests if connection is not self._connections[_USUAL] else ():
+                if request.op == _abi.SYNC and not request.cursor:
+                    request.cursor = self._mark_at_open
             if writes:
                 return order.run(connection, left, decode, deadline - time.monotonic())
             return *connection.run(requests, decode, deadline - time.monotonic()), {}
 
+        if order.unsettled and (number != _USUAL or len(self._connections) > 1):
+            self._settle([key for request in requests for key in request.keys], deadline)
         left: Numbered = dict(enumerate(requests))
         while True:
             answered, failed, left = self._use(run, depth, number, deadline)
@@ -125,8 +133,22 @@ class Session:
         return spare + 1
 
     def _number_of(self, write: _abi.Request, otherwise: int) -> int:
-        connection = self.order().connection_of(write.keys[0])
+        return self._find(self.order().connection_of(write.keys[0]), otherwise)
+
+    def _find(self, connection: Connection | None, otherwise: int) -> int:
         return next((n for n, each in list(self._connections.items()) if each is connection), otherwise)
+
+    def _settle(self, keys: list[bytes], deadline: float) -> None:
+        def read(connection: Connection) -> list[Error]:
+            get = _requests.request(_abi.GET, key)
+            return connection.run([get], lambda _: None, deadline - time.monotonic())[1]
+
+        for key in keys:
+            if writer := self._order.unsettled.get(key):
+                for failure in self._use(read, 0, self._find(writer, _USUAL), deadline):
+                    if failure.status != Status.LOST:
+                        raise failure
+                self._order.unsettled.pop(key, None)
 
     def _await_lent_spares(self, deadline: float) -> None:
         for number in self._thread.lent_spares - self._thread.let_go.keys():

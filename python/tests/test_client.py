@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import ctypes
 import math
@@ -13,7 +14,19 @@ from typing import Any
 
 import pytest
 
-from tessera import Action, Client, Error, Expiring, Item, OutcomeUnknown, Status, _abi, _in_line
+from tessera import (
+    Action,
+    AsyncClient,
+    Client,
+    Error,
+    Expiring,
+    Item,
+    OutcomeUnknown,
+    Status,
+    Step,
+    _abi,
+    _in_line,
+)
 from tessera._connection import Connection
 
 
@@ -429,6 +442,59 @@ def test_a_signal_handlers_error_leaves_the_interrupted_write_unknown(own_cluste
         with frozen(own_cluster), pytest.raises(OutcomeUnknown):
             soon(lambda: other.get("k" * 1025))
             client.increment("gold")
+
+
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_function_in_line_settles_an_unknown_put_on_its_connection(
+    own_cluster: Path, commits: bool
+) -> None:
+    in_line = []
+
+    def buy(_: Item | None) -> bytes:
+        in_line.append(bool(_in_line._running))
+        if len(in_line) <= 3:
+            client.increment("wallet")
+        elif commits:
+            client.commit([Step.put("price", "10"), Step.delete("bag")])
+        else:
+            client.get("bag")
+        return b"paid"
+
+    with Client(own_cluster / "cluster.toml") as client:
+        client.put("bag", "empty")
+        with frozen(own_cluster), pytest.raises(OutcomeUnknown):
+            client.put("bag", "sword", timeout=0.05)
+        assert client.update("wallet", buy)
+    # The update has let go of the connection that made the put.
+    assert in_line == [False, False, False, True, False]
+
+
+def test_an_interrupted_commit_precedes_the_next_write(own_cluster: Path) -> None:
+    with Client(own_cluster / "cluster.toml") as client:
+        client.multi_put({"position": "town", "bag": ""})
+        with frozen(own_cluster), pytest.raises(ZeroDivisionError):
+            soon(lambda: 1 / 0)
+            client.commit([Step.put("position", "shop"), Step.put("bag", "apple")])
+        client.put("bag", "sword")
+        client.flush()
+        assert client.multi_get(["position", "bag"]) == [b"shop", b"sword"]
+
+
+def test_a_cancelled_commit_precedes_the_next_write(config: Path) -> None:
+    async def play() -> None:
+        async with AsyncClient(config) as client:
+            await client.put("c:bag", "")
+            save = asyncio.create_task(
+                client.commit([Step.put("c:position", "shop"), Step.put("c:bag", "apple")])
+            )
+            await asyncio.sleep(0)
+            save.cancel()
+            await asyncio.wait([save])
+            await client.put("c:bag", "sword")
+            await client.flush()
+            assert await client.multi_get(["c:position", "c:bag"]) == [b"shop", b"sword"]
+
+    asyncio.run(play())
 
 
 def test_a_batch_that_is_held_back_ends_near_its_timeout(own_cluster: Path) -> None:
