@@ -4,10 +4,10 @@
 
 **How it showed.** Two puts of one commit with the same life got expiries up to 103 ms apart, so a snapshot showed one of them.
 
-**Cause.** Each step's life counts from its own write.
+**Cause.** Each step's life counted from its own write.
 
-**Fix.** None yet. A transaction should count them all from one time. Until then, `expire_at` gives keys the same end.
+**Fix.** An attempt takes the cluster's time once, as it begins. Every life and every lease's term in it counts from then.
 
-**Cost.** None.
+**Cost.** A life begins up to one attempt's length before the commit, as that of a step with an intent always did.
 
-**Tests.** The script, as an expected failure.
+**Tests.** The story `ACommitGivesTwoKeysOneLife`, which failed in all ten seeds before the fix, with the mutant `life_from_each_write`. The script passes too.

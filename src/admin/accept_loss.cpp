@@ -4,6 +4,20 @@
 #include "remote/peers.h"
 
 namespace tessera {
+namespace {
+
+uint64_t count_loss(const ClusterStatus& listed, Spec& spec) {
+  // An old copy of etcd has an old count, so the time goes above it. A scan's cursor has only the lowest
+  // bits.
+  constexpr int kCountBits = 12;
+  const uint64_t next = spec.losses_accepted + 1;
+  const uint64_t now_ms = TESSERA_MUTANT(losses_are_only_counted) ? 0 : std::max<int64_t>(listed.now_ms, 0);
+  const uint64_t number = std::max(next, (now_ms << kCountBits) | low_bits(next, kCountBits));
+  spec.losses_accepted = number;
+  return number;
+}
+
+}  // namespace
 
 Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings) {
   Peers peers(env, settings.secret, settings.silence);
@@ -36,14 +50,35 @@ void vouch_for_awaited_copies(const ClusterStatus& listed, const Acceptance& acc
   }
 }
 
+Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed, Patience patience) {
+  const auto serves = [](const ShardStatus& shard) { return shard.serving || shard.changing; };
+  if (std::ranges::none_of(listed.shards, serves) || TESSERA_MUTANT(loss_before_its_fence))
+    co_return Verdict{};
+  uint64_t number = 0;
+  Verdict verdict = co_await admin.edit([&](Spec& spec) {
+    number = count_loss(listed, spec);
+    return Failure();
+  });
+  if (verdict.status != TESSERA_OK) co_return verdict;
+  const Pending awaited = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    for (const View& view : status.views) {
+      const ShardStatus& shard = status.shards[view.shard];
+      // One that takes no writes until a keeper has acted must not hold up the recovery of the others.
+      const bool has_stopped = shard.unvouched || shard.index_lost || shard.log_lost || shard.lacks_quorum;
+      const bool served = view.shard >= listed.shards.size() || serves(listed.shards[view.shard]);
+      if (shard.serving ? view.spec.losses_accepted < number : served && !has_stopped)
+        return "nothing is given up until shard " + std::to_string(view.shard) +
+               " has ended its open transactions";
+    }
+    return std::nullopt;
+  };
+  // `admin` would wait for every shard.
+  Operator watcher(admin.env(), admin.coordinator(), admin.settings());
+  co_return (co_await watcher.until(awaited, std::move(patience))).verdict;
+}
+
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
-  // An old copy of etcd has an old count, so the time goes above it. A scan's cursor has only the lowest
-  // bits.
-  constexpr int kCountBits = 12;
-  const uint64_t next = spec.losses_accepted + 1;
-  const uint64_t now_ms = TESSERA_MUTANT(losses_are_only_counted) ? 0 : std::max<int64_t>(listed.now_ms, 0);
-  const uint64_t number = std::max(next, (now_ms << kCountBits) | low_bits(next, kCountBits));
-  spec.losses_accepted = number;
+  const uint64_t number = count_loss(listed, spec);
   spec.losses_lapse_at_ms = listed.now_ms + (acceptance.lasts / 1ms);
   spec.losses.clear();
   if (acceptance.no_backup) spec.refill = {};

@@ -1,7 +1,7 @@
 // Turns what a status shows as unreadable into the operator's acceptance of just that.
 #pragma once
 
-#include "admin/inspect.h"
+#include "admin/operator.h"
 
 namespace tessera {
 
@@ -18,6 +18,11 @@ Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings);
 // Lets keepers go on without the silent servers for that long, and gives nothing up. After a power cut they
 // must do so before any server has a view, from which a status could list what is lost.
 void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec);
+
+// Call it between listing a loss and accepting it. It makes the transactions that are open unable to commit,
+// since their intents may be among what is lost. For that it accepts a loss of nothing, and waits until the
+// shards that serve have acted on it.
+Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed, Patience patience);
 
 // Returns the number of the loss.
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec);

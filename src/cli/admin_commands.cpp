@@ -246,6 +246,10 @@ void accept_loss(const Options& options) {
                           " may only be cut off, and still be serving clients. Start those servers again, or "
                           "make sure that they have ended, and add --switched-off");
   }
+  admin.run([&](Operator& each) {
+    return end_open_transactions(
+        each, found, {.limit = acceptance.lasts, .progress = options.waiting.patience().progress});
+  });
   uint64_t number = 0;
   admin.edit([&](Spec& spec) {
     number = accept_listed_loss(found, acceptance, spec);

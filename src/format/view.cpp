@@ -53,8 +53,17 @@ void View::follow(Spec next) {
   next.level = std::max(next.level, level());
   add_shards(next, slice().count());
   // The epoch ends, so that the log is sealed before anybody writes at the new level.
-  if (next.level > level() && active && !TESSERA_MUTANT(raise_without_fence)) {
-    TESSERA_PROBE("level raised");
+  const bool raises = next.level > level() && !TESSERA_MUTANT(raise_without_fence);
+  if (raises && active) TESSERA_PROBE("level raised");
+  // A loss in any shard may take the intents of transactions that have their anchors here. The replay decides
+  // each commit that has been logged, and no other is made in a later epoch.
+  const bool ends_attempts = next.losses_accepted > spec.losses_accepted && level() >= 4 && !copies.empty() &&
+                             !TESSERA_MUTANT(loss_ends_no_epoch);
+  if (ends_attempts) {
+    must_replay = true;
+    read_from.clear();
+  }
+  if ((raises || ends_attempts) && active) {
     fenced_epoch = epoch;
     ++epoch;
     active = false;

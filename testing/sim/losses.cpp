@@ -119,6 +119,10 @@ Task<> Losses::accept(ClusterStatus listed) {
   const Acceptance acceptance{.no_backup = dice_.one_in(2), .lasts = dice_.pick<Duration>({1s, 30s})};
   cluster_.world.trace(Detail::kEvents, "operator: {}\n{}", ends_restore ? "a restore ends" : "accept-loss",
                        describe(listed));
+  Operator admin(cluster_.operator_thread, *cluster_.coordinator, cluster_.with_addresses());
+  if (!ends_restore &&
+      (co_await end_open_transactions(admin, listed, {.limit = acceptance.lasts})).status != TESSERA_OK)
+    co_return;
   const checker::Time now = cluster_.ledger.tick();
   for (const ShardStatus& shard : listed.shards) {
     if (shard.has_new_losses())

@@ -140,12 +140,9 @@ void Trades::excuse(const std::string& key, checker::Time since) {
   for (Group& group : groups_) {
     const auto found = std::ranges::find(group.keys, key, &Group::Key::name);
     if (found == group.keys.end() || !group.met_faults) continue;
-    for (Transaction& transaction : group.history) {
-      for (Access& access : transaction.accesses) {
-        if (transaction.end > since && access.key == found - group.keys.begin())
-          access.test = Access::Test::kNone;
-      }
-    }
+    const Access emptied{.key = static_cast<uint32_t>(found - group.keys.begin()),
+                         .writes = checker::kNoValue};
+    group.history.push_back({.start = since, .accesses = {emptied}});
   }
 }
 

@@ -19,8 +19,7 @@ class Trades {
   // From now on, a request that ends without a definite answer fails the run.
   void expect_answers();
   void read_every_key(ClientProcess& reader);
-  // A loss may empty this key at any time after `since`, even between a transaction's intent and its commit.
-  // So only the other keys are judged from then on.
+  // A loss may empty this key once, at any time after `since`, like a delete that has ended as unknown.
   void excuse(const std::string& key, checker::Time since);
   // Throws a Violation.
   void check_history() const;

@@ -185,15 +185,21 @@ TEST(Plan, RolesThatKeepTheValueKeepItsVersion) {
   EXPECT_EQ(key.run(Role::kCommit, trade, TESSERA_PUT, "new"), kAborted);
 }
 
-TEST(Plan, AStepsLifeStartsAtTheLatestTime) {
+TEST(Plan, AStepsLifeStartsWithItsAttempt) {
   Key key;
-  const Attempt trade = attempt();
+  Attempt trade = attempt();
+  trade.lives_from_ms = 2900;
   Submission& step = key.add(Role::kIntent, trade, TESSERA_PUT, "new");
   step.expires_at_ms = 500;
   step.expiry_is_relative = true;
   key.run();
   key.run(Role::kFinish, trade);
-  EXPECT_EQ(key.record().expires_at_ms, 3500);
+  EXPECT_EQ(key.record().expires_at_ms, 3400);
+  Submission& lone = key.add(Role::kAlone, trade, TESSERA_PUT, "alone");
+  lone.expires_at_ms = 500;
+  lone.expiry_is_relative = true;
+  key.run();
+  EXPECT_EQ(key.guard().expires_at_ms, 3500);
   key.run(Role::kAlone, attempt(2), TESSERA_PUT, "newer", 5);
   EXPECT_EQ(newest_id_end_s(key.record()), id_end_s(3000));
 }

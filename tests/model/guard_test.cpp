@@ -40,6 +40,8 @@ enum class Rule : uint8_t {
   kLostAnchorIsNoAbort,
   kIntentCountsLosses,
   kLostKeyHoldsDecision,
+  kNoCommitAcrossALoss,
+  kLossReplaysEveryLog,
   kRefillKeepsGuard,
 };
 
@@ -79,8 +81,7 @@ struct Guards {
     Logged logged;
     bool may_finish = false;
     bool may_undo = false;
-    bool intent_is_lost =
-        false;  // Its key was emptied, and so loses its half of the trade even if that commits later.
+    bool precedes_loss = false;
   };
   struct State {
     std::array<Record, 2> keys;
@@ -160,7 +161,7 @@ struct Guards {
     }
     record.intent = kTraded + a;
     if (self.phase == Phase::kCommit) {
-      if (fate(s, a) != Fate::kOpen) return;
+      if (fate(s, a) != Fate::kOpen || (self.precedes_loss && keeps(Rule::kNoCommitAcrossALoss))) return;
       record = {.value = record.intent, .decisions = record.decisions};
       record.decisions |= 1 << a;
       record.id_ends = s.now + kIdLife;
@@ -182,7 +183,6 @@ struct Guards {
     if (keeps(Rule::kLateCommitRenewsId)) record.id_ends = s.now + kIdLife;
     s.wrong = self.phase == Phase::kEnded || self.began < s.repeats_before;
     for (const int key : {kAnchor, kOther}) {
-      if (key == kOther && self.intent_is_lost) continue;
       s.wrong = s.wrong || contents(self.read[key]) != contents(s.truth[key]);
       s.truth[key] = record.value;
     }
@@ -284,6 +284,10 @@ struct Guards {
     next.add_if(!s.had_loss[kAnchor] && !s.had_loss[kOther], [&](State& n) {
       write(n, key);
       n.given_up[key] = n.had_loss[key] = true;
+      for (Attempt& attempt : n.attempts) {
+        attempt.precedes_loss = attempt.phase != Phase::kNew;
+        if (attempt.logged.by == Phase::kCommit && keeps(Rule::kLossReplaysEveryLog)) attempt.logged = {};
+      }
     });
   }
 
@@ -293,8 +297,6 @@ struct Guards {
       n.given_up[key] = false;
       n.keys[key] = {.value = kAbsent};
       n.truth[key] = kAbsent;
-      if (key == kOther && s.keys[key].intent != 0)
-        n.attempts[s.keys[key].intent - kTraded].intent_is_lost = true;
       if (key == kAnchor) n.repeats_before = 0;  // The request id is lost with its key.
     });
     next.add_if(true, [&](State& n) {

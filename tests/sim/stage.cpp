@@ -204,6 +204,9 @@ uint64_t Stage::accept_loss(Acceptance acceptance) {
   const ClusterStatus listed = await_status("something is unreadable", [](const ClusterStatus& status) {
     return std::ranges::any_of(status.shards, &ShardStatus::has_losses);
   });
+  Operator admin(operator_thread, *coordinator, with_addresses());
+  const Verdict verdict = run(end_open_transactions(admin, listed, {.limit = acceptance.lasts}));
+  if (verdict.status != TESSERA_OK) throw Violation("cannot accept the loss: " + verdict.message);
   uint64_t number = 0;
   edit([&](Spec& spec) { number = accept_listed_loss(listed, acceptance, spec); });
   return number;

@@ -25,6 +25,7 @@ Engine::Engine(Cluster& cluster, Results& results, RequestBudget& budget, Abando
     : cluster_(cluster), env_(cluster.env()), results_(results), budget_(budget), abandoned_(abandoned) {
   cluster_.peers().sender().passes_fence = Row::home_shows_epoch;
   abandoned_.take_in_notes();
+  has_left_doubts_ = !abandoned_.empty();
 }
 
 Engine::~Engine() {
@@ -249,7 +250,7 @@ void Engine::expire_rows(Time now) {
   take_each(ending, [](Party& party) { party.parked->end(party.job.delay); });
 }
 
-bool Engine::may_apply_late(KeyHash hash, Bytes key) {
+bool Engine::has_late_record(KeyHash hash, Bytes key) {
   // A write leaves its record among the abandoned ones only once its replies have come.
   const Write* write = TESSERA_MUTANT(refusal_overtakes_row) ? nullptr : writes_.find(hash, key);
   return (write != nullptr && write->outlives_a_request()) || abandoned_.find(key) != nullptr;

@@ -1,6 +1,6 @@
 // A get reads the key's slot on the home, and then the record that the slot points at. get.cpp has those
 // steps, absence.cpp has what follows if no slot holds the key, and pending.cpp has its dealings with
-// transactions.
+// transactions and with writes that ended as unknown.
 //
 // A game's tick finds its caches cold, so a get's cost is mostly the memory and the code that it touches.
 // Buckets and records are therefore examined where they arrive, values are left there, and whatever few gets
@@ -112,6 +112,8 @@ class Get final : public Row {
 
   // pending.cpp
   bool is_for_transaction() const { return extras_ && extras_->sight != nullptr; }
+  bool awaits_unknown_write();
+  void after_unknown_write(Cause cause);
   bool hands_over(const Record& record, const Buffer& bytes);
   Sight sight_of(const Record& record, const Buffer& bytes) const;
   void end_sight(Cause cause, tessera_version stamp = {});

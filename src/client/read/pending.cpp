@@ -1,8 +1,26 @@
-// How a get serves a transaction, and how a user's get reads past the work of one.
+// How a get serves a transaction, and how it reads past the work of one or past its client's unknown write.
 #include "client/read/get.h"
 #include "client/transaction/transactions.h"
 
 namespace tessera {
+
+// A caller that reads the old value after an unknown write takes that write to have failed. Any later write
+// of the key decides it, even one that changes nothing. Returns whether the get waits for that.
+[[gnu::noinline]] bool Get::awaits_unknown_write() {
+  if (TESSERA_MUTANT(get_overtakes_unknown)) return false;
+  TESSERA_PROBE("get waited for an unknown write");
+  job().delay = {TESSERA_UNAVAILABLE,
+                 "this client's unknown write of the key could not be settled before the deadline"};
+  detour<&Get::after_unknown_write>(
+      engine().transactions().resolver().touch(key(), party().submitted + party().timeout));
+  return true;
+}
+
+void Get::after_unknown_write(Cause cause) {
+  if (cause.status != TESSERA_OK) return end(cause.status == TESSERA_UNAVAILABLE ? job().delay : cause);
+  job().delay = kNoAnswer;
+  resume();
+}
 
 // Returns false if the record is simply the answer to a user.
 [[gnu::noinline]] bool Get::hands_over(const Record& record, const Buffer& bytes) {

@@ -19,6 +19,9 @@ constexpr Cause kPartlyArchived{
 constexpr Cause kIdNotArchived{TESSERA_INVALID,
                                "the first key remembers the request id, so put an archived key first in a "
                                "transaction that changes archived keys"};
+constexpr Cause kOnlyIdArchived{TESSERA_INVALID,
+                                "the first key remembers the request id, so put no archived key first in a "
+                                "transaction that changes other keys"};
 constexpr Cause kPrefixesChanged{kAborted, "the archive's prefixes have changed"};
 
 bool is_check(const Step& step) { return step.reads() && step.request->condition == TESSERA_IF_VERSION; }
@@ -44,6 +47,10 @@ Task<Cause> Transaction::attempt_steps() {
     begin_attempt(anchor, {}, false);
     co_return co_await commit(Role::kAlone);
   }
+  std::optional time = ClusterTime{};
+  if (std::ranges::any_of(steps_, [](const Step& step) { return step.request->expiry_is_relative; }))
+    time = co_await resolver_.await_time(deadline_);
+  if (!time) co_return kNoTime;
   if (!may_anchor(anchor) && !co_await await_anchor(anchor)) co_return refuse(anchor, kNoAnswer);
   Indexes intents;
   Indexes checks;
@@ -55,6 +62,7 @@ Task<Cause> Transaction::attempt_steps() {
   // A ticket that has been fenced stays so.
   const bool has_ticket = gives_ticket(*chosen) && !hides && endings_ == 0 && may_skip_lock(anchor);
   begin_attempt(anchor, has_ticket ? word_of(chosen->request->version) : Word{}, hides);
+  current_.attempt.lives_from_ms = time->latest_ms;
 
   Cause cause;
   const auto goes_on = [&] { return cause.status == TESSERA_OK && !repeated_; };
@@ -144,6 +152,7 @@ void Transaction::begin_attempt(size_t anchor, Word ticket, bool hides) {
                                     .losses = shard != nullptr ? shard->view().losses_accepted : 0,
                                     .hides = hides,
                                     .anchor = steps_[anchor].key()},
+                          .cluster_losses = shard != nullptr ? shard->view().spec.losses_accepted : 0,
                           .only_deletes = !only_reads() && std::ranges::all_of(steps_, stores_nothing),
                           .precedence = &standing_},
               .anchor_owner = steps_[anchor].request->data,
@@ -265,6 +274,11 @@ Task<Cause> Transaction::check_archiving() {
       co_return refuse(current_.anchor, request_->has_id ? kIdNotArchived : kPrefixesChanged);
     passed = archiving;
   }
+  // A restore that kept the id and not the change would make a repeat do nothing.
+  const Archiving* of_id =
+      request_->has_id && !TESSERA_MUTANT(id_outlives_change) ? kept_by(steps_[0]) : nullptr;
+  const auto is_left_out = [&](const Step& step) { return !step.reads() && !of_id->keeps(step.key()); };
+  if (of_id != nullptr && std::ranges::any_of(steps_, is_left_out)) co_return refuse(0, kOnlyIdArchived);
   co_return Cause{};
 }
 

@@ -112,8 +112,12 @@ Task<Cause> Resolver::settle_reading(Bytes key, const Guard& guard, Fate fate, i
   TESSERA_PROBE("get waited for a transaction");
   if (guard.intent) co_return co_await await_end(key, *guard.intent, waiter, fate);
   // Only a write makes the expiry of such a record final.
+  co_return co_await touch(key, waiter.deadline);
+}
+
+Task<Cause> Resolver::touch(Bytes key, Time deadline) {
   Finding unused;
-  const Cause cause = co_await write(key, Role::kLook, kNoTerms, waiter.deadline, unused);
+  const Cause cause = co_await write(key, Role::kLook, kNoTerms, deadline, unused);
   co_return cause.status == TESSERA_UNKNOWN ? Cause{} : cause;
 }
 

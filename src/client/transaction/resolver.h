@@ -30,6 +30,10 @@ class Resolver {
   // Goes on from a get that has ended.
   Task<> read_past(Bytes key, Sight seen, Waiter waiter, Reading& reading);
 
+  // Makes a write that changes nothing. Like any write, it settles an abandoned record and deletes an expired
+  // value.
+  Task<Cause> touch(Bytes key, Time deadline);
+
   // Waits until the key's present intent, if it has one, has been finished or undone. If that can never be,
   // it yields kFateLost and sets `lost`.
   Task<Cause> clear(Bytes key, Waiter waiter, std::optional<TransactionId>& lost);

@@ -56,6 +56,9 @@ struct Attempt {
   Intent terms;              // What all its intents say.
   std::string decided_keys;  // The keys besides the anchor that it changes.
   int64_t decided_ms = 0;
+  int64_t lives_from_ms = 0;  // Every life and term that its steps begin counts from this time.
+  // The last loss that the cluster had accepted, by its anchor's view, before it wrote any intent.
+  uint64_t cluster_losses = 0;
   bool writes = false;        // Otherwise its commit spends no request id.
   bool only_deletes = false;  // Then a full cluster takes it.
   const Precedence* precedence = nullptr;

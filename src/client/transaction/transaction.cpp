@@ -59,7 +59,7 @@ Task<> Transaction::run() {
   end_turn();
   standing_.leave();
   watching_.reset();
-  // While the commit may still be applied, no later transaction may be refused by what the keys hold.
+  // While the commit may still be applied, later transactions and syncs of its keys wait.
   if (!in_doubt || TESSERA_MUTANT(refusal_overtakes_doubt)) place_.leave();
 
   if (request_->has_id && !repeated_ && !(committed && current_.attempt.writes))

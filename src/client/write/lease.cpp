@@ -31,9 +31,8 @@ std::optional<Lease> parse(const KeyContents& contents) {
 
 }  // namespace
 
-// A term counts from the latest that the time may be, and has passed only by the earliest.
-LeasePlan plan_lease(const Submission& request, const KeyContents& current, ClusterTime time,
-                     int64_t least_token) {
+LeasePlan plan_lease(const Submission& request, const KeyContents& current, int64_t earliest_ms,
+                     int64_t start_ms, int64_t least_token) {
   const std::optional<Lease> old = parse(current);
   if (!old) return {{TESSERA_INVALID, "the key's value is not a lease"}};
   const int64_t term_ms = request.expires_at_ms;
@@ -41,7 +40,7 @@ LeasePlan plan_lease(const Submission& request, const KeyContents& current, Clus
   if (request.delta != 0) {
     if (request.delta != old->token || (old->owner.empty() && term_ms != 0))
       return {{TESSERA_CONFLICT, "the lease has been released, or has a later token"}};
-  } else if (old->lapses_at_ms <= time.earliest_ms) {
+  } else if (old->lapses_at_ms <= earliest_ms) {
     lease = {std::max(old->token + 1, least_token), 0, request.value()};
   } else if (old->owner != request.value()) {
     return {{TESSERA_CONFLICT, "another owner holds the lease"}};
@@ -49,7 +48,7 @@ LeasePlan plan_lease(const Submission& request, const KeyContents& current, Clus
   LeasePlan plan{.token = lease.token,
                  .token_is_new = lease.token != old->token,
                  .value = std::to_string(lease.token),
-                 .expires_at_ms = time.latest_ms + term_ms};
+                 .expires_at_ms = start_ms + term_ms};
   if (term_ms != 0) {
     plan.value.append(" ").append(lease.owner);
     // The holder of a renewal that ends as unknown goes on trusting the earlier term.

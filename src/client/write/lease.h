@@ -10,7 +10,6 @@
 
 #include "client/job.h"
 #include "format/guard.h"
-#include "verbs/cluster_clock.h"
 
 namespace tessera {
 
@@ -23,9 +22,10 @@ struct LeasePlan {
   int64_t expires_at_ms = 0;
 };
 
-// A new token is at least `least_token`.
-LeasePlan plan_lease(const Submission& request, const KeyContents& current, ClusterTime time,
-                     int64_t least_token);
+// The old term has passed only by the earliest that the time may be. A new term counts from `start_ms`, and a
+// new token is at least `least_token`.
+LeasePlan plan_lease(const Submission& request, const KeyContents& current, int64_t earliest_ms,
+                     int64_t start_ms, int64_t least_token);
 
 // The request id that stands for a token, and the token for which an id stands, or else 0.
 RequestId id_of_token(int64_t token, int64_t now_ms);

@@ -229,11 +229,19 @@ Cause Planner::mark(const Submission& request) {
   return {};
 }
 
+// A life counts from the latest that the time may be. A transaction's writes are planned at different times,
+// and share one.
+int64_t Planner::start_of_life(const Submission& request) const {
+  const bool is_alone = request.part == nullptr || request.part->role == Role::kAlone;
+  return is_alone || TESSERA_MUTANT(life_from_each_write) ? time_.latest_ms
+                                                          : request.part->attempt->lives_from_ms;
+}
+
 // Works out the state that the request would leave.
 Cause Planner::evaluate(const Submission& request, State& next) {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
   next = state_;
-  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, time_.latest_ms);
+  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, start_of_life(request));
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms)) next = {};
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
@@ -294,7 +302,7 @@ Cause Planner::change(const Submission& request, State& next) {
 Cause Planner::change_lease(const Submission& request, State& next) {
   const auto last = std::ranges::find_if(plan_.ids, token_in);
   const bool knows_last = last != plan_.ids.end();
-  const LeasePlan lease = plan_lease(request, state_.contents(), time_,
+  const LeasePlan lease = plan_lease(request, state_.contents(), time_.earliest_ms, start_of_life(request),
                                      std::max(knows_last ? token_in(*last) + 1 : 0, given_.now_ms * 1000));
   if (lease.cause.status != TESSERA_OK) return lease.cause;
   if (lease.token_is_new) {

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Cause kMet{kMetIntent, "a transaction holds the key"};
 constexpr Cause kEnded{kAborted, "another client took the transaction for dead, and ended it"};
+constexpr Cause kAcrossALoss{kAborted, "a loss was accepted during the transaction"};
 constexpr Cause kTooLarge{TESSERA_INVALID,
                           "a key's old and new values, or its value and the names of the other keys, are "
                           "over the limit of 4194304 bytes together"};
@@ -164,6 +165,10 @@ Cause Planner::commit(const Submission& request) {
     const Cause refusal = guard_.intent ? Cause{} : check_condition(request);
     return refusal.status != TESSERA_OK ? refusal : kEnded;
   }
+  // That loss may have taken one of its intents. See View::follow().
+  if (request.part->role == Role::kCommit && given_.cluster_losses != attempt.cluster_losses &&
+      !TESSERA_MUTANT(commit_across_a_loss))
+    return kAcrossALoss;
   if ((guard_.intent && guard_.intent->id != id) || value_is_final_) return kMet;
   // Another key may have been found expired by a clock that is ahead. See transaction/expiries.cpp.
   if (request.part->role == Role::kCommit && !guard_.intent && ends_by(time_.latest_ms + kClockRoundingMs))

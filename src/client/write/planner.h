@@ -44,6 +44,7 @@ class Planner {
   Cause check_condition(const Submission& request) const {
     return tessera::check_condition(request, state_.present, version_);
   }
+  int64_t start_of_life(const Submission& request) const;
   Cause evaluate(const Submission& request, State& next);
   Cause change(const Submission& request, State& next);
   Cause change_lease(const Submission& request, State& next);

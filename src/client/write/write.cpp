@@ -201,7 +201,9 @@ Time Write::expire(Time now) {
         next = std::min(next, request.deadline);
         continue;
       }
-      engine().finish(request, job().delay, under_way && may_be_applied());
+      const bool in_doubt = under_way && may_be_applied();
+      left_a_doubt_ = left_a_doubt_ || in_doubt;
+      engine().finish(request, job().delay, in_doubt);
       // Those that are left may need none.
       if (under_way) job().needs_time = false;
     }

@@ -34,7 +34,7 @@ class Write final : public Row {
   void end(Cause cause) override;
   uint64_t awaited_bytes() const override { return seen_.slot.length(); }
   // Whether it may yet apply a request that has ended as unknown.
-  bool outlives_a_request() const { return logged_ && lost_a_request(); }
+  bool outlives_a_request() const { return logged_ && left_a_doubt_; }
 
   KeyHash hash() const { return hash_; }
   Bytes key() const { return key_; }
@@ -266,6 +266,7 @@ class Write final : public Row {
   Basis basis_ = Basis::kNone;
   bool racing_ = false;           // See Store::is_racing().
   bool fate_was_hidden_ = false;  // That of an earlier record, after which planning afresh was safe.
+  bool left_a_doubt_ = false;     // A request has reached its deadline, and ended as unknown.
   uint8_t looks_left_ = 0;        // At the slot, for the put of the writer that has the key's latch.
   uint32_t admitted_bytes_ = 0;   // For a large record that it reads.
   Ahead ahead_;

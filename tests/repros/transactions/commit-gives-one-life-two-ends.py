@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Marks: open
 """A transaction takes effect at one instant, so keys that it puts with the same life expire together.
 
 docs/transactions.md. No server fails. A game with a tick of 20 ms commits an offer and its escrow, each with
-a life of 300 ms. Another client takes snapshots of the two, which must show both or neither. But each step
-counts its life from the moment of its own write. The control names one time of expiry for both.
+a life of 300 ms. Another client takes snapshots of the two, which must show both or neither. So no step may
+count its life from the moment of its own write. The control names one time of expiry for both.
 """
 
 import os

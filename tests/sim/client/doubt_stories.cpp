@@ -221,6 +221,16 @@ void a_puts_number_goes_to_a_rival(Stage& stage) {
   stage.finish(put);
 }
 
+void an_abandoned_put_is_followed_by_a_get(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  stage.put(ann, "gold", "100");
+  abandon(stage, ann, putting("gold", "40"));
+  expect(stage.get(ann, "gold").value == "100", "the story's put has not been applied");
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("gold", "100");
+}
+
 }  // namespace
 
 std::vector<Story> doubt_stories() {
@@ -251,6 +261,10 @@ std::vector<Story> doubt_stories() {
       {"APutInDoubtIsFollowedByALostAppend", a_put_in_doubt_is_followed_by_a_lost_append, {}},
       {"AMoveWaitsBehindAPutInDoubt", a_move_waits_behind_a_put_in_doubt, {}},
       {"AnOwnersPutIsReadAndReplaced", an_owners_put_is_read_and_replaced, {}},
+      {"AnAbandonedPutIsFollowedByAGet",
+       an_abandoned_put_is_followed_by_a_get,
+       {},
+       {"get_overtakes_unknown"}},
   };
 }
 

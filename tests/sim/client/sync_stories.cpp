@@ -84,6 +84,7 @@ void a_sync_follows_an_addition_in_flight(Stage& stage) {
   expect_a_part_on_disk(stage, "jackpot");
 }
 
+template <bool kOtherHomeDiesFirst>
 void a_loss_undoes_the_other_half_of_a_trade(Stage& stage) {
   const std::string sword = key_in(stage, 0, "sword");
   const std::string gold = key_in(stage, 1, "gold");
@@ -100,10 +101,16 @@ void a_loss_undoes_the_other_half_of_a_trade(Stage& stage) {
   }
   for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->kill();
   for (const ServerProcess* server : group) stage.hold(trader, *server);
+  // Otherwise the epoch that begins with the loss tells all that shard's copies what its home knows.
+  if (kOtherHomeDiesFirst) {
+    stage.world.run_for(1s);
+    copy_of(stage, 1).kill();
+    stage.world.run_for(1s);
+  }
   stage.give_up_what_is_lost();
   stage.ledger.history.clear();
   // New copies of the other shard must still say that it has had a part in a trade.
-  for (int crashes = stage.world.dice.pick({0, 2}); crashes > 0; --crashes) {
+  for (int crashes = kOtherHomeDiesFirst ? 0 : stage.world.dice.pick({0, 2}); crashes > 0; --crashes) {
     copy_of(stage, 1).kill();
     stage.world.run_for(1s);
     stage.await_whole();
@@ -282,13 +289,17 @@ std::vector<Story> sync_stories() {
        kTwoGroups,
        {"sync_overtakes_additions"}},
       {"ALossUndoesTheOtherHalfOfATradeBeforeItsSync",
-       a_loss_undoes_the_other_half_of_a_trade,
+       a_loss_undoes_the_other_half_of_a_trade<false>,
        kTwoGroups,
-       {"sync_asks_one_shard_for_losses", "only_the_home_is_guarded", "failover_drops_guarded"}},
+       {"sync_asks_one_shard_for_losses", "failover_drops_guarded"}},
+      {"ALossUndoesHalfOfATradeWhoseOtherHomeHasDied",
+       a_loss_undoes_the_other_half_of_a_trade<true>,
+       kTwoGroups,
+       {"only_the_home_is_guarded"}},
       {"ASyncOutlivesEveryWitnessOfAnUnarchivedTrade",
        every_witness_of_an_unarchived_trade_is_replaced,
        folds_quickly,
-       {"only_the_home_is_guarded", "failover_drops_guarded"}},
+       {"failover_drops_guarded"}},
       {"ASyncMeetsALossThatAnOldEtcdHasForgotten",
        an_old_etcd_has_forgotten_a_loss<false>,
        {},

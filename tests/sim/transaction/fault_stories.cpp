@@ -71,7 +71,13 @@ Stage::Pending refuse_by_reading(Trader& trader, Bytes key) {
   return trader.submit({step(TESSERA_GET, key)}, {.timeout_ms = 300, .transaction = function});
 }
 
+// Its first step is refused before the second has looked at the key.
+Stage::Pending refuse_by_another_key(Trader& trader, Bytes key) {
+  return trader.submit({refused_put(trader.machine.name), step(TESSERA_PUT, key, "never")}, kHasty);
+}
+
 // The commit is in the standby's log, for a failover to find.
+template <Stage::Pending (*kRefuse)(Trader&, Bytes)>
 void a_refusal_follows_an_unknown_commit(Stage& stage) {
   Trader owner(stage, {.silence = 1s});
   const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
@@ -84,7 +90,7 @@ void a_refusal_follows_an_unknown_commit(Stage& stage) {
     stage.world.run_for(1s);
     stage.release(stage.standby(), owner);
   }
-  const bool refused = stage.finish(refuse_by_reading(owner, keys[1])).status == TESSERA_CONFLICT;
+  const bool refused = stage.finish(kRefuse(owner, keys[1])).status == TESSERA_CONFLICT;
   owner.kill();
   stage.home().kill();
   stage.until_failover();
@@ -288,6 +294,32 @@ void an_anchor_is_given_up_after_each_message(Stage& stage) {
   expect(lost_keys().empty(), "no key stays lost");
 }
 
+void a_read_follows_an_unknown_commit(Stage& stage) {
+  Trader owner(stage, {.silence = 1s});
+  const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
+  const auto answer = owner.submit(owner.prepare({keys[0], keys[1]}), kHasty);
+  stage.await("the other key has an intent", [&] { return has_guard(stage, 1); });
+  stage.hold(stage.standby(), owner);
+  expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the story's commit ends as unknown");
+  tessera_request get = step(TESSERA_GET, keys[stage.world.dice.below(2)]);
+  get.timeout_ms = 300;
+  const Answer early = stage.world.dice.one_in(2) ? owner.call(get) : owner.call(Steps{get}, kHasty);
+  stage.release(stage.standby(), owner);
+  expect(owner.get(keys[1]) == "new", "a get waits for the commit");
+  expect(early.status == TESSERA_UNAVAILABLE, "no read shows what the commit may yet replace");
+}
+
+void a_batch_is_refused_after_an_unknown_put(Stage& stage) {
+  Trader owner(stage, {.silence = 1s});
+  owner.prepare();
+  abandon(stage, owner, "other");
+  expect(stage.finish(refuse_by_another_key(owner, "other")).status == TESSERA_CONFLICT,
+         "the batch is refused");
+  stage.home().kill();
+  stage.until_failover();
+  expect(owner.get("other") == "old", "the put does not run after the refusal");
+}
+
 }  // namespace
 
 std::vector<Story> transaction_fault_stories() {
@@ -304,13 +336,13 @@ std::vector<Story> transaction_fault_stories() {
        {},
        {"missing_is_abort"}},
       {"ARefusalFollowsAnUnknownCommit",
-       a_refusal_follows_an_unknown_commit,
+       a_refusal_follows_an_unknown_commit<refuse_by_reading>,
+       {.servers = 10, .log_bytes = 64 * kKiB, .log_unit_bytes = 2 * kKiB, .groups = 2, .shards = 2}},
+      {"ARefusedBatchFollowsAnUnknownCommit",
+       a_refusal_follows_an_unknown_commit<refuse_by_another_key>,
        {.servers = 10, .log_bytes = 64 * kKiB, .log_unit_bytes = 2 * kKiB, .groups = 2, .shards = 2},
        {"refusal_overtakes_doubt"}},
-      {"ATransactionRefusesAfterAnUnknownPut",
-       a_transaction_refuses_after_an_unknown_put,
-       kLargeChunks,
-       {"refusal_overtakes_abandoned"}},
+      {"ATransactionRefusesAfterAnUnknownPut", a_transaction_refuses_after_an_unknown_put, kLargeChunks},
       {"ATransactionRefusesWhileAnUnknownPutAwaitsAReply",
        a_transaction_refuses_while_an_unknown_put_awaits_a_reply,
        kLargeChunks,
@@ -334,6 +366,14 @@ std::vector<Story> transaction_fault_stories() {
        an_anchor_is_given_up_after_each_message,
        {.servers = 10, .slots = 256, .log_bytes = 64 * kKiB, .groups = 2, .shards = 2},
        {"lost_anchor_is_abort", "intent_ignores_losses"}},
+      {"AReadFollowsAnUnknownCommit",
+       a_read_follows_an_unknown_commit,
+       kTwoGroups,
+       {"get_overtakes_unknown"}},
+      {"ABatchIsRefusedAfterAnUnknownPut",
+       a_batch_is_refused_after_an_unknown_put,
+       kLargeChunks,
+       {"refusal_overtakes_abandoned"}},
   };
 }
 

@@ -64,6 +64,11 @@ void a_purchase_checks_another_key(Stage& stage) {
   const ArchivedKey kept = stage.archivers[0].after_power_cut(stage.view())["gold:gems"];
   expect(kept.value == "2" && kept.request_ids == 1, "both purchases are on disk, with the id");
 
+  expect(trader.call({step(TESSERA_GET, "gold:gems"), adding("match:level", 1)}, with_id("level")).status ==
+                 TESSERA_INVALID &&
+             trader.get("match:level").empty(),
+         "it is refused if a power cut would take its change, and leave its id");
+
   const Steps order{check, adding("order:count", 1)};
   expect(trader.call(order, with_id("third")).status == TESSERA_OK, "it works if no key is archived");
   choose_and_wait(stage, {"gold:", "order:"});
@@ -251,7 +256,10 @@ std::vector<Story> prefix_stories() {
                                .extent_bytes = 32 * kKiB,
                                .region_bytes = 4 * kMiB};
   return {
-      {"AnArchivedPurchaseChecksAnotherKey", a_purchase_checks_another_key, kTwoGroups},
+      {"AnArchivedPurchaseChecksAnotherKey",
+       a_purchase_checks_another_key,
+       kTwoGroups,
+       {"id_outlives_change"}},
       {"AFunctionLocksABusyKeyBeforeAnArchivedOne",
        a_function_locks_a_busy_key_first,
        kTwoGroups,

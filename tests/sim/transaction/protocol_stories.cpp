@@ -387,6 +387,31 @@ void level_3_refuses_transactions(Stage& stage) {
     expect(owner.call(steps).status == TESSERA_INVALID && !has_guard(stage), "format 3 has no guards");
 }
 
+void a_commit_gives_two_keys_one_life(Stage& stage) {
+  Trader reader(stage);
+  Trader owner(stage);
+  Steps steps{step(TESSERA_PUT, "offer", "a"), step(TESSERA_PUT, "escrow", "b")};
+  for (tessera_request& put : steps) {
+    put.expiry = TESSERA_EXPIRY_AFTER;
+    put.expiry_ms = 300;
+  }
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    const auto answer = owner.submit(steps);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.freeze();
+    stage.world.run_for(100ms);
+    owner.thaw();
+    expect(stage.finish(answer).status == TESSERA_OK, "the transaction commits");
+    const auto look = [&] {
+      return reader.call({step(TESSERA_GET, "offer"), step(TESSERA_GET, "escrow")}).value;
+    };
+    std::string seen = look();
+    expect(seen == "ab", "both keys live for a while");
+    for (; seen == "ab"; seen = look()) stage.world.run_for(20ms);
+    expect(seen.empty(), "they expire together");
+  }
+}
+
 }  // namespace
 
 std::vector<Story> transaction_stories() {
@@ -434,6 +459,7 @@ std::vector<Story> transaction_stories() {
       {"DecisionsFillAnAnchor", decisions_fill_an_anchor, {.k = 1, .log_bytes = 128 * kKiB}},
       {"TradesFillACluster", trades_fill_a_cluster, {.fold_age_ms = 200, .max_segments = 16}},
       {"Level3RefusesTransactions", level_3_refuses_transactions, {.level = 3}},
+      {"ACommitGivesTwoKeysOneLife", a_commit_gives_two_keys_one_life, kLongLog, {"life_from_each_write"}},
   };
 }
 

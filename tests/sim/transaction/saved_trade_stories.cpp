@@ -197,7 +197,6 @@ void a_decision_is_lost_before_its_delete_is_finished(Stage& stage) {
   expect(snapshot.cut.torn == std::set{Bytes(seller)}, "a restore names the key");
 }
 
-// The known issue `commit-after-a-key-was-emptied`.
 void an_intent_is_given_up_before_the_commit(Stage& stage) {
   Trader owner(stage);
   const std::string anchor = key_in(stage, 1, "anchor");
@@ -218,6 +217,47 @@ void an_intent_is_given_up_before_the_commit(Stage& stage) {
   stage.release(owner, copy_of(stage, 1));
   stage.finish(trade);
   expect(reader.get(anchor) == before || reader.get(other) == "new", "no trade commits without its intent");
+}
+
+// The commit may be on its way, or lie in the log for a failover to find.
+template <bool kAnchorsKeeperIsLate>
+void an_intent_is_given_up_at_any_step_of_the_commit(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.open_chunk_ms = spec.tuning.fold_age_ms = 60'000; });
+  const std::array keepers = give_each_shard_a_keeper(stage);
+  const KeeperProcess& late = *keepers[1];
+  Trader owner(stage, {.silence = 60s});
+  const std::string anchor = key_in(stage, 1, "anchor");
+  const std::string other = key_in(stage, 0, "other");
+  const Stage::Pending trade = owner.submit(owner.prepare({anchor, other}), {.timeout_ms = 60'000});
+  stage.await("the other key has an intent", [&] { return has_guard(stage); });
+  if (stage.world.dice.one_in(2)) {
+    stage.until_probe("logged");
+  } else {
+    owner.until_messages(static_cast<int>(stage.world.dice.between(1, 3)));
+  }
+  owner.freeze();
+  owner.machine.pause();
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->kill();
+  for (ServerProcess* server : copies) server->start();
+  stage.await_status("the shard is lost",
+                     [](const ClusterStatus& status) { return status.shards[0].index_lost; });
+  for (const ServerProcess& server : stage.servers) {
+    if (server.role.group == copy_of(stage, 1).role.group) stage.hold(*keepers[0], server);
+  }
+  if (kAnchorsKeeperIsLate) stage.network.block(late.machine, stage.etcd.machine());
+  Timer reconnect(stage.operator_thread, [&] { stage.network.unblock(late.machine, stage.etcd.machine()); });
+  reconnect.after(10s);
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+  Trader reader(stage);
+  expect(reader.get(other).empty(), "the key has been emptied");
+  const std::string before = reader.get(anchor);
+  if (stage.world.dice.one_in(2)) copy_of(stage, 1).kill();
+  owner.machine.resume();
+  owner.thaw();
+  stage.finish(trade);
+  expect(reader.get(anchor) == before, "no trade commits without its intent");
 }
 
 // Each trader has slept through a loss, and dies in its next trade.
@@ -285,8 +325,15 @@ std::vector<Story> saved_trade_stories() {
       {"AnIntentIsGivenUpBeforeTheCommit",
        an_intent_is_given_up_before_the_commit,
        kTwoGroups,
-       {},
-       "no trade commits without its intent"},
+       {"commit_across_a_loss"}},
+      {"AnIntentIsGivenUpAtAnyStepOfTheCommit",
+       an_intent_is_given_up_at_any_step_of_the_commit<false>,
+       kTwoGroups,
+       {"loss_ends_no_epoch"}},
+      {"TheAnchorsKeeperHearsOfALossLast",
+       an_intent_is_given_up_at_any_step_of_the_commit<true>,
+       kTwoGroups,
+       {"loss_before_its_fence"}},
       {"ABackupSplitsNoTrade", a_backup_splits_no_trade, kTwoGroups},
       {"AnArchivedTradesFinishIsLostWithItsShard",
        a_finish_is_lost_with_its_shard,
