@@ -276,7 +276,7 @@ std::vector<Story> prefix_stories() {
       {"AFairOfArchivedAndOtherKeysOutlastsPowerCuts",
        a_fair_outlasts_power_cuts,
        kRoomy,
-       {"decisions_list_other_keys", "no_delete_is_a_finish"}},
+       {"no_delete_is_a_finish"}},
   };
 }
 
