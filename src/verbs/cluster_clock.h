@@ -2,13 +2,15 @@
 //
 // Each memory server tells its wall clock when a connection is set up, and in a word that anyone may READ.
 // The time is known only while most of all the cluster's machines agree on it. So no minority can move it,
-// whoever answers first and whoever is cut off. Between two readings it advances with this machine's
-// monotonic clock.
+// whoever answers first, is cut off or has died. Servers may die one after another until a minority is left,
+// and that tells the time only if all of it agrees with this machine. Between two readings the time advances
+// with this machine's monotonic clock.
 #pragma once
 
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "verbs/env.h"
@@ -72,8 +74,9 @@ class ClusterClock {
   // The readings of the connected servers, by address.
   const std::map<std::string, Reading>& readings() const { return readings_; }
 
-  // Names all the servers that have a say. An owner that names none has only the estimate.
-  void set_servers(Servers servers);
+  // Names all the servers that have a say, and those of them that keepers have given up for dead. An owner
+  // that names none has only the estimate.
+  void set_servers(Servers servers, std::set<std::string> dead = {});
   const Servers& servers() const { return servers_; }
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
@@ -97,6 +100,7 @@ class ClusterClock {
   }
   enum class Among : uint8_t { kAllServers, kThoseHeard };
   Count count(Time since, Among among) const;
+  bool are_living_unanimous(Time since) const;
   void note_change();
   // A count takes all readings, so one for each reading would cost the square of their number.
   Range estimate() const {
@@ -108,6 +112,7 @@ class ClusterClock {
   Env& env_;
   std::map<std::string, Reading> readings_;
   Servers servers_;
+  std::set<std::string> dead_;
   size_t racks_ = 0;
   // These two spare a count until something changes.
   Count last_count_;

@@ -22,8 +22,8 @@ std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
 
 }  // namespace
 
-// A silent server keeps its say for as long as it is a voter. So those that keepers have replaced one after
-// another cannot add up to a silent half.
+// A dead server keeps its say until an operator drains it, or a few deaths would make wrong clocks a
+// majority.
 void Timekeeping::follow(const std::vector<const View*>& views) {
   ClusterClock::Servers servers;
   std::set<uint32_t> groups;
@@ -36,11 +36,16 @@ void Timekeeping::follow(const std::vector<const View*>& views) {
         servers.emplace(member.address, member.failure_domain());
     }
   }
+  std::set<std::string> dead;
   for (const ServerSpec& server : newest->servers) {
-    if (!groups.contains(server.group) && !is_leaving(server) && !TESSERA_MUTANT(missed_groups_have_no_say))
-      servers.emplace(server.address, server.rack.empty() ? server.address : server.rack);
+    if (is_leaving(server) || servers.contains(server.address)) continue;
+    const bool is_dead = groups.contains(server.group);
+    if (is_dead ? TESSERA_MUTANT(dead_servers_have_no_say) : TESSERA_MUTANT(missed_groups_have_no_say))
+      continue;
+    servers.emplace(server.address, server.rack.empty() ? server.address : server.rack);
+    if (is_dead) dead.insert(server.address);
   }
-  peers_.sender().clock().set_servers(std::move(servers));
+  peers_.sender().clock().set_servers(std::move(servers), std::move(dead));
 }
 
 Task<> Timekeeping::ask() {
