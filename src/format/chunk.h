@@ -1,7 +1,7 @@
 // One entry of a log's chunk table. Each unit of the log has one, and a chunk is a run with one nonce.
 //
-//   low    nonce 44 | units 16 | unknown | patched, or slow if open | open | closed
-//   high   the owner's connection, or once closed the bytes used + 1, 48 | check 16
+//   low    nonce 44 | units 16 | unknown | patched, or slow if open | open | closed, inverted if it has a
+//   fill high   the owner's connection, or once closed the bytes used + 1, 48 | check 16
 #pragma once
 
 #include <optional>
@@ -27,9 +27,11 @@ class ChunkEntry {
   }
   // Open, for an owner whose round trips are so slow that it needs longer than the usual time to close it.
   ChunkEntry as_slow() const { return of(word_.low | kPatched, connection()); }
+  // A first entry says this once the chunk's fill has been written, so that a missing fill shows as damage.
+  ChunkEntry with_fill() const { return has_fill() ? *this : of(word_.low ^ kClosed, connection()); }
   // Only an owner that closes its own chunk knows how many bytes it wrote.
   ChunkEntry closed(std::optional<uint64_t> used) const {
-    return of((word_.low & ~(slow() ? kOpen | kPatched : kOpen)) | kClosed, used ? *used + 1 : 0);
+    return of(open() ? (word_.low & ~kPatched) ^ (kOpen | kClosed) : word_.low, used ? *used + 1 : 0);
   }
   // Closed, over bytes that may come from several copies. A gap between its frames is then no sign of damage.
   ChunkEntry as_patched() const { return of((word_.low & ~kOpen) | kClosed | kPatched, 0); }
@@ -62,6 +64,7 @@ class ChunkEntry {
   bool open() const { return (word_.low & kOpen) != 0; }
   bool slow() const { return open() && (word_.low & kPatched) != 0; }
   bool patched() const { return !open() && (word_.low & kPatched) != 0; }
+  bool has_fill() const { return !free() && open() == ((word_.low & kClosed) != 0); }
   bool unknown() const { return (word_.low & kUnknown) != 0; }
   uint64_t nonce() const { return low_bits(word_.low, kNonceBits); }
   uint32_t units() const { return static_cast<uint32_t>(low_bits(word_.low >> kNonceBits, 16)); }
@@ -88,8 +91,12 @@ class ChunkFill {
   ChunkFill() = default;
   ChunkFill(uint64_t nonce, uint64_t bytes) : bytes_(bytes), check_(mix(mix(bytes) ^ nonce)) {}
 
-  // 0 if it is damaged, or an earlier chunk's.
-  uint64_t bytes(uint64_t nonce) const { return check_ == ChunkFill(nonce, bytes_).check_ ? bytes_ : 0; }
+  // Not if it is damaged, or an earlier chunk's.
+  bool is_of(uint64_t nonce) const { return check_ == ChunkFill(nonce, bytes_).check_; }
+  uint64_t bytes(uint64_t nonce) const { return is_of(nonce) ? bytes_ : 0; }
+  // The owner also leaves this behind its last frame, where the next one overwrites it. So damage to the fill
+  // alone costs nothing.
+  uint64_t stop() const { return check_; }
 
  private:
   uint64_t bytes_ = 0;

@@ -17,7 +17,7 @@ class Examination {
       : codec_(codec),
         entry_(entry),
         chunk_(chunk.first(std::min(chunk.size(), entry.used().value_or(chunk.size())) & ~size_t{7})),
-        recorded_(entry.used() ? chunk_.size() : std::min(chunk_.size(), fill.bytes(entry.nonce()))) {}
+        recorded_(entry.used() ? chunk_.size() : std::min(chunk_.size(), filled(fill))) {}
 
   std::vector<Frame> run() {
     std::vector<Frame> frames;
@@ -27,6 +27,19 @@ class Examination {
   }
 
  private:
+  // If both the fill and the stop are damaged, any part of the chunk may have held a frame.
+  uint64_t filled(ChunkFill fill) const {
+    const uint64_t nonce = entry_.nonce();
+    if (!entry_.has_fill()) return fill.bytes(nonce);
+    const auto is_ours = [&](Word word) { return std::bit_cast<ChunkFill>(word).is_of(nonce); };
+    if (const auto word = nearest_intact(std::bit_cast<Word>(fill), is_ours))
+      return std::bit_cast<ChunkFill>(*word).bytes(nonce);
+    uint64_t end = 0;
+    while (end < chunk_.size() && load<uint64_t>(&chunk_[end]) != ChunkFill(nonce, end).stop())
+      end += kRecordAlignment;
+    return end;
+  }
+
   std::optional<Frame> frame_at(uint64_t offset) {
     const auto size = size_at(offset);
     if (!size && offset >= written()) return std::nullopt;

@@ -5,6 +5,27 @@
 namespace tessera {
 namespace {
 
+// A server numbers its connections from 1.
+constexpr uint64_t kMostLaterConnections = uint64_t{1} << 32;
+
+// Whether anybody could have written it. Its own check passes random bytes too often, above all with a
+// correction.
+bool is_sound(ShardOwner& owner, const Copy& copy, uint32_t unit, ChunkEntry entry) {
+  if (!entry.intact() || TESSERA_MUTANT(any_checked_entry)) return entry.intact();
+  if (entry.unknown()) return entry.word() == ChunkEntry::of_unknown().word();
+  const uint32_t log_units = owner.layout().log_units();
+  if (unit + entry.units() > log_units) return false;
+  if (entry.open()) return entry.connection() < owner.link(copy).welcome().connection + kMostLaterConnections;
+  const uint64_t used = entry.used().value_or(0);
+  return used % kRecordAlignment == 0 &&
+         used <= (entry.units() > 0 ? entry.units() : log_units) * owner.geometry().log_unit_bytes;
+}
+
+std::optional<ChunkEntry> correct(ShardOwner& owner, const Copy& copy, uint32_t unit, Word word) {
+  const std::optional<ChunkEntry> entry = ChunkEntry(word).corrected();
+  return entry && is_sound(owner, copy, unit, *entry) ? entry : std::nullopt;
+}
+
 // What the other copies say of a unit. Entries name connections to their own servers, so an open one is of
 // no use here: its owner is cut there, which ends its writes to every copy.
 Task<bool> borrow_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, ChunkEntry& entry) {
@@ -15,9 +36,9 @@ Task<bool> borrow_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, Chun
     if (!owner.reaches(other) ||
         !co_await read_words(owner, other, CopyLayout::chunk_entry(unit), {&word, 1}))
       co_return false;
-    const auto theirs = ChunkEntry(word).corrected();
+    const auto theirs = correct(owner, other, unit, word);
     if (!theirs) continue;
-    entry = theirs->free() ? *theirs : theirs->as_patched();
+    entry = theirs->free() ? *theirs : theirs->closed(std::nullopt);
     if (entry.free()) continue;
     Round round;
     if (theirs->open()) round.cut(owner.link(other), theirs->connection());
@@ -28,7 +49,7 @@ Task<bool> borrow_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, Chun
 
 Task<bool> repair_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, Word& word) {
   const ChunkEntry damaged(word);
-  std::optional<ChunkEntry> entry = damaged.corrected();
+  std::optional<ChunkEntry> entry = correct(owner, copy, unit, word);
   Round round;
   if (!entry) {
     TESSERA_PROBE("chunk entry taken from another copy");
@@ -58,7 +79,8 @@ Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& tab
   Word checked;
   for (uint32_t unit = 0; unit < table.size(); ++unit) {
     if (table[unit] == checked || table[unit] == Word{} || TESSERA_MUTANT(no_entry_check)) continue;
-    if (!ChunkEntry(table[unit]).intact() && !co_await repair_entry(owner, copy, unit, table[unit]))
+    if (!is_sound(owner, copy, unit, ChunkEntry(table[unit])) &&
+        !co_await repair_entry(owner, copy, unit, table[unit]))
       co_return false;
     checked = table[unit];
   }
@@ -68,8 +90,9 @@ Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& tab
 bool holds_its_units(const ChunkTable& table, uint32_t head) {
   const ChunkEntry entry(table[head]);
   return head + entry.units() <= table.size() &&
-         std::ranges::all_of(std::span(table).subspan(head, entry.units()),
-                             [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
+         std::ranges::all_of(std::span(table).subspan(head, entry.units()), [&](Word word) {
+           return ChunkEntry(word).nonce() == entry.nonce() || ChunkEntry(word).unknown();
+         });
 }
 
 ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head) {
@@ -133,6 +156,7 @@ Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& ta
     chunk = {RecordAddress{head * geometry.log_unit_bytes}, entry_of_chunk(table, head),
              room.first(size_of(head))};
     room = room.subspan(size_of(head));
+    chunk.fill = {chunk.entry.nonce(), 0};
     // Ahead of the bytes, which an open chunk's owner may still be writing.
     if (!chunk.entry.used() && !TESSERA_MUTANT(no_chunk_fill))
       read(owner.layout().chunk_fill(head), mutable_bytes_of(chunk.fill));

@@ -1,5 +1,6 @@
 #include "client/log/chunk.h"
 
+#include "base/check.h"
 #include "base/invariant.h"
 #include "format/record.h"
 
@@ -18,10 +19,10 @@ Chunk::Chunk(SendScheduler& sender, std::shared_ptr<Route> route,
   for (const std::shared_ptr<Link>& each : links) copies_.push_back({each});
 }
 
-void Chunk::for_each_entry(auto visit) const {
+void Chunk::for_each_entry(auto visit, uint32_t most_units) const {
   for (size_t i = 0; i < copies_.size(); ++i) {
     const Replica& replica = route_->replicas[i];
-    for (uint32_t unit = 0; unit < units_; ++unit) {
+    for (uint32_t unit = 0; unit < std::min(units_, most_units); ++unit) {
       const auto open = ChunkEntry::opened(nonce_, unit == 0 ? units_ : 0, link(i).welcome().connection);
       visit(link(i), route_->layout.locate(replica.copy, CopyLayout::chunk_entry(first_unit_ + unit)),
             replica.mask, slow_ ? open.as_slow() : open);
@@ -33,10 +34,15 @@ void Chunk::close() {
   if (std::exchange(closed_, true)) return;
   queue_fill();  // Nothing may be written behind the close.
   for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
-    if (!link.failed()) return link.cas(address, open.word() ^ mask, open.closed(used_).word() ^ mask);
-    // The last frames may be torn or missing there, so the entry cannot say how many bytes are used.
-    route_->servers->swap_after_cut(link, address, open.word() ^ mask,
-                                    open.closed(std::nullopt).word() ^ mask);
+    const ChunkEntry latest = open.units() > 0 && announced_fill_ ? open.with_fill() : open;
+    if (!link.failed()) return link.cas(address, latest.word() ^ mask, latest.closed(used_).word() ^ mask);
+    // The last verbs may be torn or missing there, so the entry cannot say how many bytes are used.
+    const auto close_from = [&](ChunkEntry entry) {
+      route_->servers->swap_after_cut(link, address, entry.word() ^ mask,
+                                      entry.closed(std::nullopt).word() ^ mask);
+    };
+    close_from(latest);
+    if (latest.has_fill()) close_from(open);
   });
   // Others may be waiting for as much room as this.
   const bool large = units_ > 32;
@@ -89,9 +95,20 @@ RecordAddress Chunk::append(Round& round, const Buffer& frame) {
 
 void Chunk::queue_fill() {
   if (filled_ == used_) return;
+  const CopyLayout& layout = route_->layout;
+  const ChunkFill fill(nonce_, used_);
+  const RecordAddress end = RecordAddress{first_unit_ * unit_bytes_} + used_;
   for (size_t i = 0; i < copies_.size(); ++i) {
-    link(i).write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)),
-                  bytes_of(ChunkFill(nonce_, used_)));
+    const Copy& copy = route_->replicas[i].copy;
+    if (room() > 0) link(i).write_on(layout.locate(copy, layout.log(end)), bytes_of(fill.stop()), {});
+    link(i).write(layout.locate(copy, layout.chunk_fill(first_unit_)), bytes_of(fill));
+  }
+  if (!announced_fill_ && !TESSERA_MUTANT(fill_unannounced)) {
+    const auto announce = [](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
+      link.cas(address, open.word() ^ mask, open.with_fill().word() ^ mask);
+    };
+    for_each_entry(announce, 1);
+    announced_fill_ = true;
   }
   filled_ = used_;
 }

@@ -62,7 +62,7 @@ class Chunk final : StepHook {
     uint64_t verb_of_last_frame = 0;
   };
 
-  void for_each_entry(auto visit) const;
+  void for_each_entry(auto visit, uint32_t most_units = ChunkEntry::kMaxUnits) const;
   void before_step() override { queue_fill(); }
   void queue_fill();
 
@@ -76,6 +76,7 @@ class Chunk final : StepHook {
   uint64_t used_ = 0;
   uint64_t filled_ = 0;  // What the last fill that was queued says.
   bool slow_;
+  bool announced_fill_ = false;
   bool closed_ = false;
 };
 

@@ -37,6 +37,7 @@ class LogTransfer {
       const bool in_view = std::ranges::any_of(owner_.view().copies, [&](const Copy& listed) {
         return listed.salt == copy.salt && listed.extents.front() == copy.extents.front();
       });
+      if (in_view && std::ranges::count(witnesses_, copy.salt, &Copy::salt) == 0) witnesses_.push_back(copy);
       if (in_view && !TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
     }
     TaskGroup lanes(owner_.env());
@@ -44,6 +45,10 @@ class LogTransfer {
     co_await lanes.join();
     if (!good_) co_return false;
     TESSERA_PROBE("log given");
+    for (Word& word : table_) {
+      const ChunkEntry entry(word);
+      if (entry.units() > 0 && !entry.used() && !entry.patched()) word = entry.with_fill().word();
+    }
     for (const Copy& copy : others_) {
       if (!co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), table_)) co_return false;
     }
@@ -81,14 +86,18 @@ class LogTransfer {
     return true;
   }
 
-  // Should this keeper die part of the way, the copy's chunks are a mix of two logs that end differently.
+  // Should this keeper die part of the way, other bytes lie in the chunks that only this copy has. Nobody
+  // needs those. A chunk of both copies gets no gap, because the source is first given the frames that it
+  // lacks.
   Task<bool> mark_as_patched(const Copy& copy) {
     ChunkTable theirs;
     if (!co_await read_chunk_table(owner_, copy, theirs)) co_return false;
     Round round;
     for (uint32_t unit = 0; unit < theirs.size(); ++unit) {
       const ChunkEntry entry(theirs[unit]);
-      if (entry.units() == 0 || entry.open() || (entry.used() && theirs[unit] == table_[unit])) continue;
+      if (entry.units() == 0 || entry.open()) continue;
+      const ChunkEntry given = entry_of_chunk(table_, unit);
+      if (given.nonce() == entry.nonce() && !given.patched()) continue;
       write_range(round, owner_, copy, CopyLayout::chunk_entry(unit),
                   bytes_of(entry.as_patched().word() ^ copy.mask()));
     }
@@ -110,6 +119,7 @@ class LogTransfer {
     }
     ReplaySet found;
     for (size_t i = 0; i < chunks.size() && done_.found; ++i) {
+      if (may_hide_a_chunk(heads[i], frames[i]) && !may_do_without_names()) co_return false;
       if (!collect(chunks[i], frames[i], found)) co_return false;
     }
     Round round;
@@ -123,6 +133,14 @@ class LogTransfer {
     note_given(heads, found);
     note_half_done(heads);
     co_return true;
+  }
+
+  // Behind a chunk's frames, an unknown entry may have been the first of another. See holds_its_units().
+  bool may_hide_a_chunk(uint32_t head, std::span<const Frame> frames) const {
+    const uint64_t used = divide_up(bytes_arrived(frames), owner_.geometry().log_unit_bytes);
+    return std::ranges::any_of(
+        std::span(table_).subspan(head, ChunkEntry(table_[head]).units()).subspan(used),
+        [](Word word) { return ChunkEntry(word).unknown(); });
   }
 
   void note_given(std::span<const uint32_t> heads, const ReplaySet& found) {
