@@ -65,8 +65,8 @@ struct Reading {
                return nearest_intact(word, passes_word_check).has_value();
              });
     }
-    // A mark is written just before its number.
-    if (own.count + 1U >= receipt.count + ring.size() || TESSERA_MUTANT(receipts_without_marks)) return false;
+    // A message's marks are written just before its numbers, one of which may be skipped.
+    if (own.count + 3U >= receipt.count + ring.size() || TESSERA_MUTANT(receipts_without_marks)) return false;
     const Mark stored = ring[receipt.count % ring.size()];
     ReceiptWord other = receipt;
     other.mark = stored.mark;
@@ -109,14 +109,16 @@ Receipts::Server::Server(Receipts& of, std::shared_ptr<Link> on, ReceiptWord lat
       own_place(place_of(latest.server).value_or(0)),
       sent(latest),
       answered(latest_of(table, latest.server)),
-      numbered_at(ring_size(all.directory_)) {
+      numbered_at(ring_size(all.directory_)),
+      drawn(numbered_at.size()) {
   table[own_place] = answered;
   link->set_escort(this);
 }
 
 Receipts::Server::~Server() { link->set_escort(nullptr); }
 
-// The server's own word is best, then one that is empty or damaged, and then that of a server which has left.
+// The server's own word is best, then one that is empty or damaged, then that of a server which has left, and
+// then the earlier of another's two.
 std::optional<uint32_t> Receipts::Server::place_of(uint64_t server) const {
   auto found = std::ranges::find_if(table, [&](ReceiptWord word) { return word.server == server; });
   if (found == table.end())
@@ -125,11 +127,25 @@ std::optional<uint32_t> Receipts::Server::place_of(uint64_t server) const {
     found = std::ranges::find_if(
         table, [&](ReceiptWord word) { return member_named(all.view_, word.server) == nullptr; });
   }
+  if (found == table.end()) {
+    found = std::ranges::find_if(
+        table, [&](ReceiptWord word) { return word.count < latest_of(table, word.server).count; });
+  }
   return found == table.end() ? std::nullopt : std::optional(static_cast<uint32_t>(found - table.begin()));
 }
 
+// Another server's odd and even numbers have a place each, while there is room.
+std::optional<uint32_t> Receipts::Server::place_for(ReceiptWord receipt) const {
+  auto found = std::ranges::find_if(table, [&](ReceiptWord word) {
+    return word.server == receipt.server && word.count % 2 == receipt.count % 2;
+  });
+  if (found != table.end()) return static_cast<uint32_t>(found - table.begin());
+  const std::optional<uint32_t> spare = place_of(0);
+  return spare && member_named(all.view_, table[*spare].server) == nullptr ? spare : place_of(receipt.server);
+}
+
 void Receipts::Server::record(ReceiptWord word) {
-  const std::optional<uint32_t> place = word.server == sent.server ? own_place : place_of(word.server);
+  const std::optional<uint32_t> place = word.server == sent.server ? own_place : place_for(word);
   if (!place || (*place == own_place && word.server != sent.server)) return;
   if (*place != own_place && table[*place].server == word.server && table[*place].count >= word.count) return;
   table[*place] = word;
@@ -146,7 +162,9 @@ bool Receipts::Server::has_outrun(const Server& other, size_t numbers) const {
 void Receipts::Server::before_verb(Round* round) {
   if (const uint64_t since = std::exchange(told_at, all.arrivals_); since != told_at) {
     for (const Server& other : all.servers_) {
-      if (&other != this && other.answered_at > since) record(other.answered);
+      if (&other == this || other.answered_at <= since) continue;
+      record(other.answered);
+      if (other.answered_before && !TESSERA_MUTANT(one_mark_for_a_message)) record(*other.answered_before);
     }
   }
   if (round == nullptr) return;
@@ -165,12 +183,18 @@ void Receipts::Server::before_last_read() {
     return has_outrun(other, numbered_at.size() * 7 / 8);
   };
   if (all.counting_ && std::ranges::none_of(all.servers_, holds_it_up)) {
-    sent.count = sent.count + 1U;
     // A kernel that is not told of its restore repeats its random numbers, but hardly its timing.
-    sent.mark = static_cast<uint16_t>(all.env_.random() + all.env_.now().time_since_epoch().count());
-    const size_t place = sent.count % numbered_at.size();
-    numbered_at[place] = all.arrivals_;
-    link->write(ring_at(all.directory_, all.view_.shard, place), bytes_of(mark_of(sent)));
+    uint64_t bits = mix(all.env_.random() + all.env_.now().time_since_epoch().count());
+    sent.count = sent.count | 1U;
+    const size_t first = (sent.count + 1U) % drawn.size();
+    std::array<Mark, 2> marks;
+    for (size_t i = 0; i < marks.size(); ++i, bits >>= 16) {
+      sent.count = sent.count + 1U;
+      sent.mark = static_cast<uint16_t>(bits);
+      marks[i] = mark_of(drawn[first + i] = sent);
+      numbered_at[first + i] = all.arrivals_;
+    }
+    link->write(ring_at(all.directory_, all.view_.shard, first), bytes_of(marks));
   }
   record(sent);
 }
@@ -178,7 +202,11 @@ void Receipts::Server::before_last_read() {
 void Receipts::Server::on_last_read(Bytes bytes) {
   const ReceiptWord receipt = decode(load<Word>(bytes.data()));
   // The count is only a floor, so a damaged word is passed over.
-  if (receipt.server == sent.server && receipt.count > answered.count) answered = receipt;
+  if (receipt.server == sent.server && receipt.count > answered.count) {
+    answered = receipt;
+    const ReceiptWord before = drawn[(receipt.count - 1U) % drawn.size()];
+    if (before.server != 0 && before.count + 1U == receipt.count) answered_before = before;
+  }
   answered_at = ++all.arrivals_;
 }
 

@@ -9,7 +9,8 @@
 // A worker that goes back together with a server keeps its connection there, and uses the same numbers again.
 // So each number has a random mark, and the server keeps the latest marks in a ring. Such a worker hears no
 // more from a server that holds a receipt of the undone time, and no worker goes round the ring unless it
-// hears from every other server.
+// hears from every other server. A word has room for only a short mark, so each message takes two numbers,
+// and the other servers keep a receipt for each.
 #pragma once
 
 #include <functional>
@@ -58,6 +59,7 @@ class Receipts {
     void before_last_read() override;
     void on_last_read(Bytes bytes) override;
     std::optional<uint32_t> place_of(uint64_t server) const;
+    std::optional<uint32_t> place_for(ReceiptWord receipt) const;
     void record(ReceiptWord word);
     // Whether it has had that many numbers since a server that counts last answered.
     bool has_outrun(const Server& other, size_t numbers) const;
@@ -68,9 +70,11 @@ class Receipts {
     uint32_t own_place;
     ReceiptWord sent;
     ReceiptWord answered;
+    std::optional<ReceiptWord> answered_before;  // The first number of that message, if this worker sent it.
     uint64_t answered_at = ++all.arrivals_;
     uint64_t told_at = 0;               // Its table has the receipts that had arrived by then.
     std::vector<uint64_t> numbered_at;  // For each place in the ring.
+    std::vector<ReceiptWord> drawn;     // The same.
     bool begins_round = true;
   };
 

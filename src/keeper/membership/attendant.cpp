@@ -12,6 +12,8 @@ namespace {
 // A server that answers within this time has been in view throughout.
 constexpr Duration kPatience = kViewLease - kBetweenStamps;
 constexpr Duration kWhilePending = 50ms;
+// For etcd's answer. Stamps must go on through its outages.
+constexpr Duration kMostDelay = 300ms;
 // The record leaves most of a slow disk's time to the commits of failovers.
 constexpr int kTimesACommit = 4;
 // By default etcd keeps every record that it was ever given.
@@ -40,15 +42,17 @@ void Attendant::use_servers(const std::vector<ServerSpec>& servers) {
 Task<> Attendant::attend(std::string address) {
   Known known;
   while (wanted_.at(address)) {
+    const Time next = env_.now() + until_next(env_, kBetweenStamps);
+    if (!std::exchange(known.is_pending, false) && known.vouched_at &&
+        !TESSERA_MUTANT(stamp_before_the_record))
+      co_await await_record();
     const std::optional<uint64_t> expected = board_.standings().take_expected(address);
     Peer& peer = peers_.at(address);
     if (expected && peer.current() != nullptr && expected != peer.current()->welcome().incarnation)
       peer.hang_up();
-    const Time next = env_.now() + until_next(env_, kBetweenStamps);
     co_await visit(address, peer.shared_link(), known);
-    co_await sleep_for(env_, std::exchange(known.is_pending, false)
-                                 ? until_next(env_, kWhilePending)
-                                 : std::max<Duration>(next - env_.now(), 1ms));
+    co_await sleep_for(env_, known.is_pending ? until_next(env_, kWhilePending)
+                                              : std::max<Duration>(next - env_.now(), 1ms));
     // Only a new connection can show that the address has a server of its own again.
     if (is_borrowed(address) && !TESSERA_MUTANT(attend_one_server_twice)) peer.hang_up();
   }
@@ -191,14 +195,22 @@ bool Attendant::may_end_lapse(const Attendance::Reading& reading, Known& known) 
   return read_has_failed_ && std::ranges::count(known.stamps, reading.stamp()) != 0;
 }
 
+// This keeper may have gone back since its last turn, together with all that it has in view. Only etcd can
+// say.
+Task<> Attendant::await_record() {
+  const Time turn = env_.now() + until_next(env_, kBetweenStamps) - kBetweenStamps;
+  const Time end = env_.now() + kMostDelay;
+  while (tried_at_ < turn && env_.now() < end) co_await record_tried_.wait_at_most(end - env_.now());
+}
+
 // Any keeper writes the record once it lacks what that keeper knew a turn before. So it is written about once
 // a second, however many there are. What one overwrites of another's, that one puts back.
 Task<> Attendant::keep_recording() {
   for (ProgressRecord before;;) {
     const Time began = env_.now();
+    const Time next = began + until_next(env_, kBetweenStamps);
     const auto entries = co_await coordinator_.list(kProgressPrefix);
     read_has_failed_ = !entries;
-    Duration pause = kBetweenStamps;
     if (entries) {
       const auto stored = archive::decode<ProgressRecord>(value_of(*entries)).value_or(ProgressRecord{});
       const bool is_due = before.is_ahead_of(stored);
@@ -209,14 +221,20 @@ Task<> Attendant::keep_recording() {
       });
       read_at_ = began;
       if (!entries->empty()) record_revision_ = entries->front().revision;
-      if (is_due && board_.read()->etcd_has_spec) {
-        const Time asked = env_.now();
-        co_await coordinator_.transact({.puts = {{kProgressKey, archive::encode(before)}}});
-        pause = std::clamp<Duration>(kTimesACommit * (env_.now() - asked), pause, kViewLease);
-      }
+      if (is_due && board_.read()->etcd_has_spec && began >= write_at_)
+        tasks_.spawn(write_record(archive::encode(before)));
     }
-    if (began >= lapse_seen_at_) co_await record_wanted_.wait_at_most(pause);
+    tried_at_ = began;
+    record_tried_.notify();
+    if (began >= lapse_seen_at_ && env_.now() < next) co_await record_wanted_.wait_at_most(next - env_.now());
   }
+}
+
+Task<> Attendant::write_record(std::string record) {
+  const Time asked = env_.now();
+  write_at_ = Time::max();
+  co_await coordinator_.transact({.puts = {{kProgressKey, std::move(record)}}});
+  write_at_ = env_.now() + std::min<Duration>(kTimesACommit * (env_.now() - asked), kViewLease);
 }
 
 Task<> Attendant::keep_compacting() {

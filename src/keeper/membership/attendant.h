@@ -46,7 +46,9 @@ class Attendant {
               Known& known);
   bool sees_witnesses_of(const std::string& address) const;
   bool may_end_lapse(const Attendance::Reading& reading, Known& known);
+  Task<> await_record();
   Task<> keep_recording();
+  Task<> write_record(std::string record);
   Task<> keep_compacting();
 
   Env& env_;
@@ -57,8 +59,11 @@ class Attendant {
   std::map<std::string, bool> wanted_;  // It has an entry for each task.
   std::map<std::string, Time> vouched_at_;
   std::optional<Time> read_at_;  // When the last reading of the record began that succeeded.
+  Time tried_at_ = Time::min();  // When the last began that has ended.
   Time lapse_seen_at_ = Time::min();
   Signal record_wanted_{env_};
+  Signal record_tried_{env_};
+  Time write_at_ = Time::min();  // When the record may next be written.
   bool read_has_failed_ = false;
   int64_t record_revision_ = 0;
   Scope tasks_;

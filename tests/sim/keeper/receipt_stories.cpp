@@ -1,4 +1,5 @@
 // Servers that go back to a snapshot from the last keeper's last moment, which no progress count shows.
+#include "keeper/failover/receipts.h"
 #include "remote/attendance.h"
 #include "sim/stories.h"
 
@@ -175,6 +176,51 @@ void all_go_back_with_their_keeper(Stage& stage) {
   expect_no_old_value(stage);
 }
 
+// A keeper that stands still from the snapshot to the restore plays one that goes back. Its connections to
+// the servers outlive that, and it needs a while for a new one to etcd.
+void all_go_back_with_a_keeper_that_reaches_etcd(Stage& stage) {
+  KeeperProcess& undone = stage.keeper();
+  Machine& restored = stage.add_keeper().machine;
+  stage.world.run_for(stage.world.dice.between(3000, 3500) * 1ms);
+  ClientProcess& writer = until_snapshot(stage);
+  ClientProcess& reader = stage.client();
+  restored.etcd_delay = 200ms;
+  // Between two of its visits.
+  stage.world.run_for(kBetweenStamps - (restored.clock().time_since_epoch() % kBetweenStamps) + 450ms);
+  const std::vector<std::string> snapshots = snapshots_of_all(stage);
+  restored.pause();
+  restored.set_clock_rate(1e-3);
+  stage.put(writer, "gold", "new");
+  stage.world.run_for(5s);
+  undone.kill();
+  stage.world.run_for(10ms);
+  for (size_t i = 0; ServerProcess & server : stage.servers)
+    snapshots[i++].copy(server.region().data(), server.region().size());
+  restored.set_clock_rate(1);
+  restored.resume();
+  const Answer answer = stage.finish(stage.start(reader, {.key = "gold", .timeout = 5s}));
+  expect(answer.status != TESSERA_OK, "nobody gets a value");
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
+}
+
+// Gives `memory` the mark of the highest number that this witness has heard of from the home.
+void repeat_latest_mark(Stage& stage, ServerProcess& witness, std::string& memory) {
+  constexpr size_t kMarkBytes = 4;
+  const Directory directory(stage.view().geometry());
+  const Member& home = *stage.view().member(stage.view().copies.front().member);
+  uint64_t latest = 0;
+  for (uint32_t place = 0; place < directory.receipt_words(); ++place) {
+    const auto receipt = load<ReceiptWord>(&witness.region()[directory.receipt(ShardId{0}, place)]);
+    if (receipt.server == low_bits(home.incarnation + home.life, 48))
+      latest = std::max<uint64_t>(latest, receipt.count);
+  }
+  const RegionOffset at =
+      directory.marks(ShardId{0}) + (latest * kMarkBytes % (directory.mark_words() * kWordBytes));
+  std::copy_n(&stage.home().region()[at], kMarkBytes, &memory[at]);
+}
+
 void a_restored_keeper_draws_the_same_marks(Stage& stage) {
   std::vector<std::string> memories = memories_under_a_restored_keeper(stage, 40s, true);
   ClientProcess& writer = until_snapshot(stage);
@@ -184,12 +230,12 @@ void a_restored_keeper_draws_the_same_marks(Stage& stage) {
   stage.world.run_for(1ms);
   stage.keeper().kill();
   stage.world.run_for(43s);
-  const Directory directory(stage.view().geometry());
-  const RegionOffset marks = directory.marks(ShardId{0});
   for (size_t i = 0; ServerProcess & server : stage.servers) {
     std::string& memory = memories[i++];
     if (&server != &stage.home()) continue;
-    std::copy_n(&server.region()[marks], directory.mark_words() * kWordBytes, &memory[marks]);
+    for (ServerProcess& witness : stage.servers) {
+      if (&witness != &server) repeat_latest_mark(stage, witness, memory);
+    }
     server.go_back(memory);
   }
   stage.add_keeper();
@@ -243,9 +289,12 @@ std::vector<Story> receipt_stories() {
        "no get gives the old value"},  // keeper-goes-back-with-its-shard
       {"ARestoredKeeperDrawsTheSameMarks",
        a_restored_keeper_draws_the_same_marks,
-       {.fold_age_ms = 10, .view_bytes = 16 * kKiB},
+       kRoomy,
+       {"one_mark_for_a_message"}},
+      {"AllServersGoBackWithAKeeperThatReachesEtcd",
+       all_go_back_with_a_keeper_that_reaches_etcd,
        {},
-       "no get gives the old value"},  // receipt-mark-repeats
+       {"stamp_before_the_record"}},
   };
 }
 
