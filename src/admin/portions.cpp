@@ -59,7 +59,7 @@ Task<bool> count_index(Shard& shard, HashSlice slice, std::vector<Portion>& port
     const Moment asked = cluster.moment();
     if (asked.time >= deadline || shard.view().slice() != slice) co_return false;
     cluster.call_every_roll(asked.time);
-    const std::shared_ptr<Route> route = shard.route(asked, Use::kRead);
+    const std::shared_ptr<Route> route = shard.recent_route();
     if (route && co_await count_table(shard, route, route->layout.index().table_at(position), portions)) {
       position = route->layout.index().table_at(position).end;
       deadline = cluster.env().now() + kPatience;

@@ -16,7 +16,7 @@ Task<> ring(Cluster& cluster, ShardId number, Doorbell bell, std::function<bool(
     bool rests = !wanted(shard.view().slice());
     const Moment asked = cluster.moment();
     cluster.call_every_roll(asked.time);
-    if (const std::shared_ptr<Route> route = rests ? nullptr : shard.route(asked, Use::kRead)) {
+    if (const std::shared_ptr<Route> route = rests ? nullptr : shard.recent_route()) {
       HomeRound round(shard, *route);
       round.write(round.home(), PassWords::at(Directory(shard.geometry()), number), bytes_of(bell));
       shard.call_keeper(*route, Call::kBackUp);

@@ -99,7 +99,7 @@ Task<> Syncs::watch(Line& line, ShardId number) {
     }
     const Moment asked = cluster_.moment();
     cluster_.call_every_roll(asked.time);
-    const std::shared_ptr<Route> route = shard->route(asked, Use::kRead);
+    const std::shared_ptr<Route> route = shard->recent_route();
     PassWords words;
     bool answered = false;
     if (route) {

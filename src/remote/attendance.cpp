@@ -49,7 +49,14 @@ bool Attendance::Ages::are_close_to(Ages other) const {
   return is_close(keepers, other.keepers) && is_close(servers, other.servers);
 }
 
+bool Attendance::shows_a_gap(const Reading& reading, const Geometry& geometry) const {
+  return geometry.lease_ms == 0 && !TESSERA_MUTANT(watch_by_one_clock) &&
+         std::max(between(own_ms_, reading.own_ms), between(server_ms_, reading.server_ms)) >= kViewLease;
+}
+
 Attendance::Belief Attendance::judge(const Reading& reading, Time now) {
+  own_ms_ = reading.own_ms;
+  server_ms_ = reading.server_ms;
   const StampWord stamp = reading.decoded();
   const int64_t stamp_ms = stamp.time_ms;
   const int64_t before_ms = std::exchange(stamp_ms_, stamp_ms);

@@ -51,6 +51,9 @@ class Attendance {
   };
 
   Belief judge(const Reading& reading, Time now);
+  // Whether a wall clock has had time for a restore since the last reading. A cluster with no lease does not
+  // go by the monotonic clock alone.
+  bool shows_a_gap(const Reading& reading, const Geometry& geometry) const;
   // Call this before a reading that was made on another connection. A restore ends a busy one, and can bring
   // back a later stamp than this reader last saw, so that is no sign of a keeper.
   void lose_sight() {
@@ -69,7 +72,10 @@ class Attendance {
   };
 
   int64_t stamp_ms_ = 0;
-  Ages ages_;  // In the last reading.
+  // These three are from the last reading.
+  Ages ages_;
+  int64_t own_ms_ = 0;
+  int64_t server_ms_ = 0;
   std::optional<Time> last_sent_;
   std::optional<Time> believed_as_of_;
   Ages usual_;  // Of a new stamp. They are zero unless a clock is wrong.

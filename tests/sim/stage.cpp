@@ -17,7 +17,7 @@ Layout layout_of(const Stage::Cast& cast) {
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,
                           .shards = cast.shards,
-                          .lease_ms = 100,
+                          .lease_ms = cast.lease_ms,
                           .max_value_bytes = 600,
                           .max_request_ids = 4,
                           .view_bytes = cast.view_bytes,

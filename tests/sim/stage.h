@@ -33,6 +33,7 @@ class Stage : public Cluster {
     uint32_t view_bytes = 4 * kKiB;
     uint8_t most_splits = 0;
     uint32_t most_log_doublings = 0;
+    uint32_t lease_ms = 100;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 

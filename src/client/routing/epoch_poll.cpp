@@ -51,9 +51,11 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
 
 Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent) {
   using Belief = Attendance::Belief;
-  if (std::exchange(answered_on_, link).lock() != link && !TESSERA_MUTANT(watch_outlives_connection))
+  const bool has_a_gap = attendance_.shows_a_gap(reading, cluster_.geometry());
+  if ((std::exchange(answered_on_, link).lock() != link && !TESSERA_MUTANT(watch_outlives_connection)) ||
+      has_a_gap)
     attendance_.lose_sight();
-  if (!covers(answered_, cluster_.moment(), kViewLease)) watched_since_ = sent;
+  if (has_a_gap || !covers(answered_, cluster_.moment(), kViewLease)) watched_since_ = sent;
   const Belief belief = attendance_.judge(reading, cluster_.env().now());
   lacks_a_keeper_ = belief == Belief::kNone || belief == Belief::kWatched;
   if (lacks_a_keeper_ && !covers(stamped_, sent, kViewLease)) cluster_.look_everywhere();

@@ -75,9 +75,9 @@ Moment ReplicaSet::stamped(Use use) const {
   return stamped;
 }
 
-void ReplicaSet::read_stamps(Use use, Moment begin) {
+void ReplicaSet::read_stamps(Use use, Moment begin, Duration lease) {
   for (const Server& server : servers_) {
-    if (!covers(server.stamps->sent(use), begin, kViewLease)) server.stamps->ask(begin, kViewLease, {});
+    if (!covers(server.stamps->sent(use), begin, lease)) server.stamps->ask(begin, lease, {});
   }
 }
 
@@ -105,9 +105,8 @@ void ReplicaSet::accept(const ProgressCheck& check, Moment began) {
   cluster_.heard().notify();
 }
 
-void ReplicaSet::compare(Moment begin) {
-  if (!comparing_ && !covers(compared(), begin, kViewLease))
-    cluster_.spawn(run_comparison(shared_from_this()));
+void ReplicaSet::compare(Moment begin, Duration lease) {
+  if (!comparing_ && !covers(compared(), begin, lease)) cluster_.spawn(run_comparison(shared_from_this()));
 }
 
 Task<> ReplicaSet::run_comparison(std::shared_ptr<ReplicaSet> self) {

@@ -39,10 +39,10 @@ class ReplicaSet : public std::enable_shared_from_this<ReplicaSet> {
   // The latest moment as of which all the servers' stamps allow that use.
   Moment stamped(Use use) const;
   // Reads each stamp that does not, for a request that began at `begin`.
-  void read_stamps(Use use, Moment begin);
+  void read_stamps(Use use, Moment begin, Duration lease);
   bool lacks_a_keeper() const;
   // Starts a comparison, unless one is under way or the last holds for a request that began at `begin`.
-  void compare(Moment begin);
+  void compare(Moment begin, Duration lease);
   // Gives up memory that a failed connection owned: cuts that connection from the next one, and then sends
   // the CAS. A failover of one shard cuts its writers, whose chunks in every other shard would otherwise stay
   // open until those shards' keepers lost patience.

@@ -69,7 +69,7 @@ std::shared_ptr<Route> Shard::route_through_pause() {
   return route;
 }
 
-const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
+const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use, Duration lease) {
   // A destructor would need a guard, which a forked child could inherit as held.
   [[clang::no_destroy]] static constinit const std::shared_ptr<Route> kNone;
   wanted_at_ = cluster_.env().now();
@@ -77,21 +77,25 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   if (!route) return route;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
   const Moment checked = earlier(agreed, earlier(route->servers->stamped(use), route->servers->compared()));
-  in_check_ = !covers(checked, begin, kViewLease);
+  in_check_ = !covers(checked, begin, lease);
   // In a busy client, Upkeep has renewed the polls by now.
   if (!in_check_) {
-    check_at_[static_cast<size_t>(use)] = checked.time + kViewLease;
+    check_at_[static_cast<size_t>(use)] = checked.time + view_lease();
     return route;
   }
-  if (!covers(agreed, begin, kViewLease)) {
-    roll_call_.ask(begin, kViewLease);
+  if (!covers(agreed, begin, lease)) {
+    roll_call_.ask(begin, lease);
     follow_voters();
   }
-  route->servers->read_stamps(use, begin);
+  route->servers->read_stamps(use, begin, lease);
   // Without stamps no comparison can pass.
-  if (!lacks_a_keeper() || covers(route->servers->stamped(Use::kRead), begin, kViewLease))
-    route->servers->compare(begin);
+  if (!lacks_a_keeper() || covers(route->servers->stamped(Use::kRead), begin, lease))
+    route->servers->compare(begin, lease);
   return kNone;
+}
+
+const std::shared_ptr<Route>& Shard::recent_route() {
+  return check_route(cluster_.moment(), Use::kRead, kViewLease);
 }
 
 void Shard::follow_voters() {
@@ -101,7 +105,7 @@ void Shard::follow_voters() {
 Task<> Shard::call_the_roll(Time deadline) {
   const Moment begin = cluster_.moment();
   roll_call_.ask(begin, kViewLease);
-  if (route_) route_->servers->compare(begin);
+  if (route_) route_->servers->compare(begin, kViewLease);
   const auto awaits_voters = [&] {
     return !covers(roll_call_.agreed(), begin, kViewLease) && roll_call_.is_asking(begin, kViewLease);
   };

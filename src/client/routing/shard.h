@@ -28,8 +28,11 @@ class Shard final : SegmentReader::Members {
   // client checks that the view has not been given up and that no copy has gone back in time. Wait with
   // await_retry() then.
   const std::shared_ptr<Route>& route(Moment begin, Use use) {
-    return begin.time < check_at_[static_cast<size_t>(use)] ? route_for(use) : check_route(begin, use);
+    return begin.time < check_at_[static_cast<size_t>(use)] ? route_for(use)
+                                                            : check_route(begin, use, view_lease());
   }
+  // A route for reading that has been checked lately. No answer may rest on that alone.
+  const std::shared_ptr<Route>& recent_route();
   // Whether a request may have used its servers lately. One that finds the route unexpired leaves no trace.
   bool is_in_use(Time now) const { return now < wanted_at_ + (2 * kViewLease); }
   // Whether requests wait because no keeper stamps the servers with its copies.
@@ -98,7 +101,11 @@ class Shard final : SegmentReader::Members {
   void keep_looking();
   // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
   Signal::Wait await_view(Duration limit);
-  const std::shared_ptr<Route>& check_route(Moment begin, Use use);
+  const std::shared_ptr<Route>& check_route(Moment begin, Use use, Duration lease);
+  // With no lease, each request has a check of its own.
+  Duration view_lease() const {
+    return geometry_.lease_ms == 0 && !TESSERA_MUTANT(view_is_always_leased) ? 0s : kViewLease;
+  }
   bool is_settled(const Replica& replica, const Signs& signs);
   const std::shared_ptr<Route>& route_for(Use use) const { return use == Use::kRead ? read_route_ : route_; }
   std::shared_ptr<Route> route_through_pause();

@@ -121,6 +121,10 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
     co_return;
   }
 
+  if (known.attendance.shows_a_gap(reading, geometry_)) {
+    known.attendance.lose_sight();
+    known.vouched_at.reset();
+  }
   const Attendance::Belief belief = known.attendance.judge(reading, env_.now());
   // A stamp may fall with the cluster's time. If the server had gone back, its count would have shown it.
   const bool was_in_view = known.vouched_at && env_.now() - *known.vouched_at < kViewLease;

@@ -393,6 +393,54 @@ void all_pause_while_etcd_is_down(Stage& stage) {
   stage.await_whole();
 }
 
+// ---- Monotonic clocks that all but stand still, as in a suspended machine, with no lease ----
+
+// So does its wall clock.
+void a_slow_client_is_cut_off_with_servers_that_are_given_up(Stage& stage) {
+  ClientProcess& slow = stage.client("gold");
+  slow.machine.set_clock_rate(1e-3);
+  const Duration since = stage.world.now();
+  for (ServerProcess* server : stage.bystanders()) stage.hold(slow, *server);
+  const std::array gone{&stage.home(), &stage.standby()};
+  for (const ServerProcess* server : gone) stage.wall_off(*server, true);
+  stage.accept_loss();
+  stage.until_failover();
+  stage.ledger.history.clear();
+  stage.put(stage.client(), "gold", "new");
+  for (Machine* machine : {&slow.machine, &gone[0]->machine, &gone[1]->machine})
+    machine->set_wall_error((since - stage.world.now()) / 1ms);
+  const Stage::Pending get = stage.start(slow, {.key = "gold", .timeout = 1s});
+  stage.world.run_for(1s);
+  slow.machine.set_clock_rate(1);
+  expect(stage.finish(get).status != TESSERA_OK, "the old copies serve nobody");
+}
+
+void a_home_goes_back_under_a_slow_client(Stage& stage) {
+  ClientProcess& slow = stage.client("gold");
+  slow.machine.set_clock_rate(1e-3);
+  const std::string snapshot = snapshots_before_a_last_write(stage).at(&stage.home());
+  snapshot.copy(stage.home().region().data(), snapshot.size());
+  slow.machine.set_clock_rate(1);
+  expect(try_get(stage, slow).status == TESSERA_UNAVAILABLE, "the home answers nobody");
+  expect_the_write_to_survive(stage);
+}
+
+void a_home_goes_back_under_a_slow_keeper(Stage& stage) {
+  ClientProcess& writer = stage.client("gold");
+  stage.world.run_for(1s);
+  Machine& slow = stage.keeper().machine;
+  slow.set_clock_rate(1e-6);
+  stage.world.run_for(20ms);
+  const std::string snapshot = stage.home().snapshot();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  stage.world.run_for(3s);
+  snapshot.copy(stage.home().region().data(), snapshot.size());
+  slow.set_clock_rate(1);
+  stage.expect_value("gold", "new");
+  stage.await_whole();
+}
+
 // ---- Whole groups ----
 
 Snapshots snapshots_before_a_recorded_write(Stage& stage) {
@@ -557,6 +605,15 @@ std::vector<Story> lapse_stories() {
        {"watch_outlives_connection", "stamp_of_another_connection"}},
       {"OneOfTwoKeepersDiesUnderLoad", one_of_two_keepers_dies_under_load, {.shards = 3}, {}},
       {"AllPauseWhileEtcdIsDown", all_pause_while_etcd_is_down, {}, {}},
+      {"ASlowClientIsCutOffWithServersThatAreGivenUp",
+       a_slow_client_is_cut_off_with_servers_that_are_given_up,
+       {.lease_ms = 0},
+       {"view_is_always_leased"}},
+      {"AHomeGoesBackUnderASlowClient",
+       a_home_goes_back_under_a_slow_client,
+       {.lease_ms = 0},
+       {"watch_by_one_clock"}},
+      {"AHomeGoesBackUnderASlowKeeper", a_home_goes_back_under_a_slow_keeper, {.lease_ms = 0}, {}},
       {"AllGoBackWhileTheKeepersRestart", all_go_back_while_the_keepers_restart, {}, {"no_progress_record"}},
       {"AllGoBackAndTheKeepersRestartWithoutEtcd", all_go_back_and_the_keepers_restart_without_etcd, {}, {}},
       {"AKeeperRefillsAnOldRecordBeforeAllGoBack", a_keeper_refills_an_old_record_before_all_go_back, {}, {}},
