@@ -151,7 +151,12 @@ bool counts_every_key(Cluster& cluster, const ClusterStatus& status) {
 void audit_copies(Cluster& cluster) {
   for (const auto& [shard, stored] : cluster.views_in_force()) {
     const ShardImage by_etcd(cluster, stored);
-    if (!by_etcd.is_working()) continue;
+    // A recovery of etcd outranks the drafts of a keeper that it has yet to depose, and those may move the
+    // home.
+    const auto is_fenced = [&](const Copy& copy) {
+      return by_etcd.server(copy.member) != nullptr && by_etcd.published(copy).epoch > by_etcd.view.epoch;
+    };
+    if (!by_etcd.is_working() || std::ranges::any_of(stored.copies, is_fenced)) continue;
     // A keeper may publish a commit that etcd has lost, or a draft. That view is then the one in force.
     const View published = by_etcd.published(stored.copies.front());
     const View& view =
