@@ -16,10 +16,15 @@ from lib.harness import CONTROL, isolate, until, verdict
 from lib.membership import census, must, tally
 
 KEYS, SIZE = 100, 4000
+BLOCK = KEYS * SIZE // 2
 
 
 def tc(words):
     return subprocess.run(["tc", *words.split()], check=True, capture_output=True).stdout
+
+
+def bytes_sent_to(node):
+    return json.loads(tc(f"-s -j qdisc show dev {node}"))[0]["bytes"]
 
 
 def restart_if_cleared(node):
@@ -52,12 +57,16 @@ with ByHand(servers=6, apart=True, code="2+1", shards=1, silence_ms=8000) as clu
     # The block then takes about 1.6 s to copy.
     tc(f"qdisc add dev {spare} root tbf rate 1mbit burst 16k limit 4m")
     cluster.start("drain", cluster.addresses[drained])
-    until(lambda: json.loads(tc(f"-s -j qdisc show dev {spare}"))[0]["bytes"] > 80_000, 20, "the copy begins")
+    until(lambda: bytes_sent_to(spare) > 80_000, 20, "the copy begins")
     if not CONTROL:
         cluster.cut(cluster.keepers, [standby])
+        if bytes_sent_to(spare) >= BLOCK:
+            sys.exit("the block was copied before the route was lost")
     tc(f"qdisc change dev {spare} root tbf rate 1gbit burst 1m limit 4m")
-    time.sleep(1)
-    restart_if_cleared(spare)  # It is refused if the standby's stamp is old by now.
+    until(lambda: bytes_sent_to(spare) >= BLOCK, 20, "the copy ends")
+    time.sleep(0.2)
+    if not restart_if_cleared(spare) and not CONTROL:
+        sys.exit("the empty server was not cleared while the standby's stamp was new")
     restarted = restart_if_cleared(holder)
     cluster.heal()
     if not restarted:

@@ -175,9 +175,10 @@ void a_client_is_cut_while_its_replies_wait(Stage& stage) {
   });
 }
 
-// Of the replies to Ann's publish, those to the frame, the fill and the CAS arrive, but not that to the READ.
+// Of the replies to Ann's publish, those to the frame, the fill, the chunk's entry and the CAS arrive, but
+// not that to the READ.
 void lose_the_reply_behind_the_cas(Stage& stage, ClientProcess& ann) {
-  constexpr size_t kUpToTheRead = 1 + 1 + 1 + kWordBytes;
+  constexpr size_t kUpToTheRead = 1 + 1 + (2 * (1 + kWordBytes));
   const size_t window = std::exchange(stage.network.weather.window_bytes, 1);
   size_t sent = 0;
   stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {

@@ -141,8 +141,9 @@ void the_home_goes_back_to_before_the_child_had_its_log(Stage& stage) {
     std::fill_n(&server.region()[directory.receipt(ShardId{0}, 0)], directory.receipt_words() * kWordBytes,
                 0);
   stage.add_keeper();
-  stage.await("the child serves", [&] { return stage.views().at(ShardId{1}).active; });
-  expect(stage.views().at(ShardId{1}).member_at(home.role.address)->life != 0,
+  const auto child = [&] { return &stage.views().at(ShardId{1}); };
+  stage.await("the child serves", [&] { return child()->active || child()->stranded; });
+  expect(child()->active && child()->member_at(home.role.address)->life != 0,
          "the child knows that it went back");
   end_a_split(stage);
 }
