@@ -70,7 +70,7 @@ void Link::read_clock() {
 
 void Link::write(RegionOffset offset, Bytes bytes, const Buffer& owner) {
   if (failed()) return;
-  if (escort_ != nullptr) escort_->before_verb(nullptr);
+  if (escort_ != nullptr) escort_->before_verb(nullptr, true);
   queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {});
   owner ? out_.copy_or_borrow(bytes, owner) : out_.copy(bytes);
 }
@@ -92,7 +92,7 @@ uint64_t Link::write_on(RegionOffset offset, Bytes bytes, const Buffer& owner) {
 
 void Link::cas(RegionOffset offset, Word expected, Word desired) {
   if (failed()) return;
-  if (escort_ != nullptr) escort_->before_verb(nullptr);
+  if (escort_ != nullptr) escort_->before_verb(nullptr, true);
   queue_cas(offset, expected, desired, {.length = kWordBytes});
 }
 

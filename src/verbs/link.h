@@ -138,8 +138,8 @@ class Link final : StreamEvents, public ListHook {
   // Adds verbs of its own to every message. Nobody else may use Round::read_last() on its link.
   class Escort {
    public:
-    // `round` is null if nobody waits for the verb.
-    virtual void before_verb(Round* round) = 0;
+    // `round` is null if nobody waits for the verb. A WRITE and a CAS are those that change memory.
+    virtual void before_verb(Round* round, bool changes) = 0;
     virtual void before_last_read() = 0;
     // It comes before any round that waits for that READ ends.
     virtual void on_last_read(Bytes bytes) = 0;
@@ -393,13 +393,13 @@ class [[nodiscard]] Round {
       link.queue(wire::Verb::kRead, offset, length, {this, &into, length, Link::Kind::kInPlace});
   }
   void write(Link& link, RegionOffset offset, Bytes bytes) {
-    if (!admit(link)) return;
+    if (!admit(link, true)) return;
     link.queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {this});
     link.out_.copy_or_borrow(bytes);
   }
   // The swap happened if `before` comes back as `expected`.
   void cas(Link& link, RegionOffset offset, Word expected, Word desired, Word& before) {
-    if (admit(link))
+    if (admit(link, true))
       link.queue_cas(offset, expected, desired, {this, mutable_bytes_of(before).data(), kWordBytes});
   }
   void cut(Link& link, uint64_t connection) {
@@ -433,12 +433,12 @@ class [[nodiscard]] Round {
  private:
   friend class Link;
   // Counts one more verb, unless the link has failed.
-  [[gnu::always_inline]] bool admit(Link& link) {
+  [[gnu::always_inline]] bool admit(Link& link, bool changes = false) {
     if (link.failed()) {
       failed_ = true;
       return false;
     }
-    if (link.escort_ != nullptr) link.escort_->before_verb(this);
+    if (link.escort_ != nullptr) link.escort_->before_verb(this, changes);
     ++waiting_;
     if (!link.due_) link.flush_after(patience_);
     return true;

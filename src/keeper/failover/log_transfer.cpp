@@ -1,5 +1,7 @@
 #include "keeper/failover/log_transfer.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "keeper/compaction/fold_notes.h"
 #include "remote/expiry_horizon.h"
@@ -139,7 +141,7 @@ class LogTransfer {
   bool may_hide_a_chunk(uint32_t head, std::span<const Frame> frames) const {
     const uint64_t used = divide_up(bytes_arrived(frames), owner_.geometry().log_unit_bytes);
     return std::ranges::any_of(
-        std::span(table_).subspan(head, ChunkEntry(table_[head]).units()).subspan(used),
+        table_ | std::views::take(head + ChunkEntry(table_[head]).units()) | std::views::drop(head + used),
         [](Word word) { return ChunkEntry(word).unknown(); });
   }
 

@@ -144,12 +144,18 @@ std::optional<uint32_t> Receipts::Server::place_for(ReceiptWord receipt) const {
   return spare && member_named(all.view_, table[*spare].server) == nullptr ? spare : place_of(receipt.server);
 }
 
+void Receipts::Server::write(RegionOffset offset, Bytes bytes) {
+  const bool was_writing = std::exchange(is_writing, true);
+  link->write(offset, bytes);
+  is_writing = was_writing;
+}
+
 void Receipts::Server::record(ReceiptWord word) {
   const std::optional<uint32_t> place = word.server == sent.server ? own_place : place_for(word);
   if (!place || (*place == own_place && word.server != sent.server)) return;
   if (*place != own_place && table[*place].server == word.server && table[*place].count >= word.count) return;
   table[*place] = word;
-  link->write(all.directory_.receipt(all.view_.shard, *place), bytes_of(with_word_check(as_word(word))));
+  write(all.directory_.receipt(all.view_.shard, *place), bytes_of(with_word_check(as_word(word))));
 }
 
 bool Receipts::Server::has_outrun(const Server& other, size_t numbers) const {
@@ -159,12 +165,18 @@ bool Receipts::Server::has_outrun(const Server& other, size_t numbers) const {
   return member != nullptr && all.counts_on_(*member) && !TESSERA_MUTANT(marks_are_overwritten);
 }
 
-void Receipts::Server::before_verb(Round* round) {
+void Receipts::Server::before_verb(Round* round, bool changes) {
   if (const uint64_t since = std::exchange(told_at, all.arrivals_); since != told_at) {
     for (const Server& other : all.servers_) {
-      if (&other == this || other.answered_at <= since) continue;
-      record(other.answered);
-      if (other.answered_before && !TESSERA_MUTANT(one_mark_for_a_message)) record(*other.answered_before);
+      if (&other != this && other.answered_at > since) record(other.answered);
+    }
+  }
+  // Only the work itself can leave something here that relies on another server.
+  if (changes && !is_writing && told_both_at != told_at && !TESSERA_MUTANT(one_mark_for_a_message)) {
+    const uint64_t since = std::exchange(told_both_at, told_at);
+    for (const Server& other : all.servers_) {
+      if (&other != this && other.answered_at > since && other.answered_before)
+        record(*other.answered_before);
     }
   }
   if (round == nullptr) return;
@@ -194,7 +206,7 @@ void Receipts::Server::before_last_read() {
       marks[i] = mark_of(drawn[first + i] = sent);
       numbered_at[first + i] = all.arrivals_;
     }
-    link->write(ring_at(all.directory_, all.view_.shard, first), bytes_of(marks));
+    write(ring_at(all.directory_, all.view_.shard, first), bytes_of(marks));
   }
   record(sent);
 }

@@ -55,11 +55,12 @@ class Receipts {
     Server& operator=(const Server&) = delete;
     ~Server();
 
-    void before_verb(Round* round) override;
+    void before_verb(Round* round, bool changes) override;
     void before_last_read() override;
     void on_last_read(Bytes bytes) override;
     std::optional<uint32_t> place_of(uint64_t server) const;
     std::optional<uint32_t> place_for(ReceiptWord receipt) const;
+    void write(RegionOffset offset, Bytes bytes);
     void record(ReceiptWord word);
     // Whether it has had that many numbers since a server that counts last answered.
     bool has_outrun(const Server& other, size_t numbers) const;
@@ -73,8 +74,10 @@ class Receipts {
     std::optional<ReceiptWord> answered_before;  // The first number of that message, if this worker sent it.
     uint64_t answered_at = ++all.arrivals_;
     uint64_t told_at = 0;               // Its table has the receipts that had arrived by then.
+    uint64_t told_both_at = 0;          // The same, with both numbers of each.
     std::vector<uint64_t> numbered_at;  // For each place in the ring.
     std::vector<ReceiptWord> drawn;     // The same.
+    bool is_writing = false;
     bool begins_round = true;
   };
 

@@ -1,4 +1,5 @@
 #include "sim/audit.h"
+#include "sim/flips.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
 
@@ -622,7 +623,22 @@ void a_dead_record_lies_in_a_reused_chunk(Stage& stage) {
   stage.until_folded();
   stage.world.run_for(200ms);
   stage.keeper().machine.pause();
+  const ShardImage image = stage.image();
+  const Copy standby = stage.view().copies[1];
+  const CopyOffset log = image.layout.log(RecordAddress{0});
+  const std::string before = image.read(standby, log, image.geometry.log_bytes);
   stage.client("bob");
+  // As if the stop behind his frame had not arrived. It would hide Ann's.
+  for (uint32_t unit = 0; unit < image.geometry.log_units(); ++unit) {
+    const auto word_at = [&](CopyOffset at) {
+      return load<Word>(image.read(standby, at, kWordBytes).data());
+    };
+    const ChunkEntry entry(word_at(CopyLayout::chunk_entry(unit)) ^ standby.mask());
+    const uint64_t end =
+        (unit * image.geometry.log_unit_bytes) +
+        std::bit_cast<ChunkFill>(word_at(image.layout.chunk_fill(unit))).bytes(entry.nonce());
+    if (entry.has_fill()) overwrite(stage, {1, log + end, kFrameMarkBytes}, Bytes(before).substr(end));
+  }
   expect(stage.image().logged(stage.view().copies[1]).size() == 1, "a new chunk holds only its own records");
 }
 
