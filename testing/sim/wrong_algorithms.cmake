@@ -103,9 +103,9 @@ mutate(keeper/log_io.cpp [[Round round;
 mutate(keeper/failover/replay.cpp [[// The log may be behind the checkpoint]] [[
   if (!newest.slot.intact() && TESSERA_MUTANT(replay_over_damage)) newest = batch[i];]])
 
-# A keeper that takes too few voters for a quorum does not doubt its view for want of the others either.
+# The vote that etcd gets must not count for the absent voters too.
 mutate(keeper/failover/election.cpp [[// Every later epoch began with a fence]] [[
-  if (TESSERA_MUTANT(no_quorum) || TESSERA_MUTANT(no_former_voters) || TESSERA_MUTANT(etcd_votes)) return false;]])
+  if (TESSERA_MUTANT(etcd_votes)) return false;]])
 
 # A server that turns up at another address takes the rack of that address.
 mutate(keeper/failover/held_servers.cpp [[member.address = found->first;]] [[

@@ -319,6 +319,29 @@ void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
   stage.get(stage.client(), "sword");
 }
 
+// With all the copies, the smaller side has no cause to doubt its view. It must not make itself the voters.
+void the_larger_side_gives_up_the_copies_on_the_smaller(Stage& stage) {
+  ClientProcess& east = stage.client("sword");
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers few = copy_holders(stage);
+  KeeperProcess& eastern = stage.keeper();
+  for (ServerProcess* server : stage.bystanders()) {
+    stage.hold(eastern, *server);
+    stage.hold(east, *server);
+  }
+  stage.world.run_for(2s);
+  stage.network.block(eastern.machine, stage.etcd.machine());
+  stage.etcd.restore(backup);
+  stage.add_keeper();
+  hide_from_keeper_and_operator(stage, few);
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  stage.accept_loss();
+  stage.until_failover();
+  stage.ledger.history.clear();
+  expect(try_get(stage, east, "sword").status != TESSERA_OK, "the old copies serve nobody");
+  eastern.kill();
+}
+
 void two_keepers_hold_one_term_and_one_view(Stage& stage) {
   stage.must_reach("keeper deposed");
   KeeperProcess& first = stage.grant_one_term_twice();
@@ -1003,6 +1026,10 @@ std::vector<Story> identity_stories() {
       {"MostOfAGroupIsGivenUp", most_of_a_group_is_given_up, kNoSpare, {}},
       {"AnOldCopyOfEtcdMeetsTheOtherSideOfAPartition",
        an_old_copy_of_etcd_meets_the_other_side_of_a_partition,
+       {},
+       {}},
+      {"TheLargerSideGivesUpTheCopiesOnTheSmaller",
+       the_larger_side_gives_up_the_copies_on_the_smaller,
        {},
        {"no_quorum", "no_former_voters"}},
       {"TwoKeepersHoldOneTermAndOneView", two_keepers_hold_one_term_and_one_view, {}, {"twin_terms"}},
