@@ -179,7 +179,8 @@ TEST_P(Mutants, AreCaught) {
     uint64_t seed = 0;
     while (seed < 200 && !is_unsafe(failure.harm)) failure = play(story, ++seed, mutant).value_or(failure);
     ASSERT_TRUE(is_unsafe(failure.harm)) << story.name << ": " << failure.what();
-    ASSERT_TRUE(seed <= kStorySeeds || !play(story, seed)) << "seed " << seed << " fails without the mutant too";
+    ASSERT_TRUE(seed <= kStorySeeds || !play(story, seed))
+        << "seed " << seed << " fails without the mutant too";
     return fmt::print("{} is caught by {}: {}\n", mutant, story.name, failure.what());
   }
   // A few hunts take minutes of one core, and would be left running long after all other tests.
