@@ -109,9 +109,13 @@ void one_server_is_offered_far_more_than_it_can_take(Stage& stage) {
   Game game(stage);
   const auto count_other_pauses = [&] { return stage.view().epoch - stage.view().rehashes; };
   const auto other_pauses = count_other_pauses();
-  stage.home().machine.link_bytes_per_ms = game.measure_link(40).received * 3 / 4;
-  game.play(40, 40);
-  game.play(40, 40);
+  uint64_t& link = stage.home().machine.link_bytes_per_ms = game.measure_link(40).received;
+  // That may include a resize, and is then too much for an overload.
+  for (int tries = 0; tries < 2 && game.on_slow.refused == 0; ++tries) {
+    link = link * 3 / 4;
+    game.play(40, 40);
+    game.play(40, 40);
+  }
   game.finish();
   expect(game.elsewhere.refused == 0, fmt::format("{} other requests were refused", game.elsewhere.refused));
   expect(game.elsewhere.percentile(75) < 20ms,
@@ -120,7 +124,7 @@ void one_server_is_offered_far_more_than_it_can_take(Stage& stage) {
          fmt::format("it did {} requests, and {} were refused", game.on_slow.waits.size(),
                      game.on_slow.refused));
   expect(game.on_slow.percentile(90) < 1500ms,
-         fmt::format("its requests took {} ms", game.on_slow.percentile(90) / 1ms));
+         fmt::format("an accepted request in ten took {} ms", game.on_slow.percentile(90) / 1ms));
 
   stage.home().machine.link_bytes_per_ms = 0;
   game.play(30, 40);
@@ -175,7 +179,7 @@ std::vector<Story> backlog_stories() {
        one_server_is_offered_far_more_than_it_can_take,
        cast,
        {},
-       "an accepted request failed"},  // resize-on-an-overloaded-server
+       "an accepted request"},  // resize-on-an-overloaded-server
       {"OneServerIsOfferedFarMoreThanItCanTakeWhileNoIndexGrows",
        one_server_is_offered_far_more_than_it_can_take,
        with_no_resize,
