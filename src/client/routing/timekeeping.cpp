@@ -40,7 +40,8 @@ void Timekeeping::follow(const std::vector<const View*>& views) {
   for (const ServerSpec& server : newest->servers) {
     if (is_leaving(server) || servers.contains(server.address)) continue;
     const bool is_dead = groups.contains(server.group);
-    if (is_dead ? TESSERA_MUTANT(dead_servers_have_no_say) : TESSERA_MUTANT(missed_groups_have_no_say))
+    if ((is_dead && TESSERA_MUTANT(dead_servers_have_no_say)) ||
+        (!is_dead && TESSERA_MUTANT(missed_groups_have_no_say)))
       continue;
     servers.emplace(server.address, server.rack.empty() ? server.address : server.rack);
     if (is_dead) dead.insert(server.address);
