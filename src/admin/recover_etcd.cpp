@@ -136,6 +136,9 @@ class Recovery {
         co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
             "; if such servers are dead for good, add --force";
       }
+      // It is a child's first view, and only the parent's keeper can tell when that may serve.
+      if (stored.revision == 0 && view.revision != 0 && view.splits > 0 && view.keeper.empty())
+        co_return std::nullopt;
       const bool lacks_proof = witnesses.may_have_missed_a_view();
       view.unproven = !assurances_.survivors_are_current && (view.unproven || lacks_proof);
       if (assurances_.survivors_are_current && lacks_proof) leave_the_votes_to_survivors(witnesses, view);

@@ -10,6 +10,7 @@ View half_from(const View& whole, uint32_t begin) {
   const CopyLayout layout(whole);
   View half = whole;
   ++half.splits;
+  half.read_from.clear();
   half.index_parts.clear();
   half.index_slots = 0;
   for (Copy& copy : half.copies) copy.extents.resize(layout.extents_before_index());
@@ -75,7 +76,8 @@ View lower_half(const View& view, View child) {
 std::optional<View> offspring_of(const View& parent) {
   if (parent.offspring.empty()) return std::nullopt;
   std::optional<View> child = archive::decode<View>(parent.offspring);
-  if (!child) return std::nullopt;
+  if (!child || child->copies.empty()) return std::nullopt;
+  child->read_from = {child->copies.front()};
   for (ServerSpec& server : std::exchange(child->spec, parent.spec).servers) {
     if (child->spec.find(server.address) == nullptr) child->spec.servers.push_back(std::move(server));
   }

@@ -25,7 +25,7 @@ bool is_aligned(const View& view);
 View upper_half(const View& view, std::span<const Copy> heads);
 // It holds the child's first view.
 View lower_half(const View& view, View child);
-// That view, for as long as the parent's holds it.
+// That view, for as long as the parent's holds it. Gets go on in its pause.
 std::optional<View> offspring_of(const View& parent);
 
 // Doubles the spec's shards until it has at least so many. Each new one belongs to its parent's group.

@@ -96,6 +96,16 @@ Task<bool> ShardTerm::claim() {
   co_return true;
 }
 
+void ShardTerm::inherit(View first) {
+  store_.do_without_a_term(before_draft_ = first);
+  first.keeper = context_.settings.name;
+  first.generation = first.generation.next(env().random());
+  first.origin.revision = ++first.revision;
+  first.drafts = 1;
+  go_on_to(std::move(first));
+  servers_.start_term(before_draft_.revision);
+}
+
 // Otherwise an etcd that has gone back would be noticed only at the next commit, which may be a failover's.
 Task<> ShardTerm::keep_comparing_with_etcd() {
   for (;;) {
@@ -133,6 +143,9 @@ Task<bool> ShardTerm::servers_allow(View& view) {
   health->doubted = health->doubted || view.generation.number < view_.stored_generation();
   Witnesses witnesses(view, *health);
   co_await witnesses.ask(env(), servers_.peers(), servers_.deposers());
+  // A child may serve by drafts before etcd has heard of it.
+  if (view.revision == 0 && shard_ >= geometry_.shards && witnesses.highest_generation() == 0)
+    co_return false;
   std::optional<View> draft;
   if (witnesses.latest_draft() > view.origin) {
     draft = co_await witnesses.read_latest_draft(servers_.peers());
@@ -216,6 +229,11 @@ bool ShardTerm::holds_quorum(const View& view) {
   return false;
 }
 
+bool ShardTerm::is_shown_by_a_copy() const {
+  return published_ &&
+         std::ranges::any_of(view_.copies, std::bind_front(&View::is_up, &view_), &Copy::member);
+}
+
 bool ShardTerm::voters_are_due() const {
   return spread_ && !has_due_voters(view_, context_.board.read()->contested);
 }
@@ -243,8 +261,10 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
 }
 
 Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Precondition precondition) {
-  next.generation = view_.generation.next(env().random());
-  next.origin = {view_.term, ++next.revision};
+  ++next.revision;
+  const bool waits = only_waits(view_, next);
+  next.generation = waits ? view_.generation : view_.generation.next(env().random());
+  next.origin = waits ? view_.origin : Origin{view_.term, next.revision};
   if (!may_be_read_in_its_pause(next)) next.read_from.clear();
   pass_on_votes(view_, spread_, context_.board.read()->contested, next);
   if (lacks_etcd() && !holds_enough_for_draft(next, view_)) co_return CommitResult::kInterrupted;

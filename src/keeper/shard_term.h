@@ -24,6 +24,9 @@ class ShardTerm final : public ShardOwner {
 
   // Reads the view from etcd, and commits it under a new term.
   Task<bool> claim();
+  // Takes a child in the term in which this keeper has split its parent. That needs no etcd, and may be done
+  // only once. All its views are drafts, which the first claim will store.
+  void inherit(View first);
   bool certain() const override { return certain_; }
   // Whether etcd takes no more views until it has claimed the shard again.
   bool must_claim() const { return !certain_ || store_.needs_term(); }
@@ -55,6 +58,8 @@ class ShardTerm final : public ShardOwner {
   void doubt_published() override { published_ = false; }
   // Whether a quorum of the voters shows the view, so that clients stop trusting older ones.
   bool is_spread() const { return spread_; }
+  // Whether a copy shows it too, so that no get goes on in an earlier pause.
+  bool is_shown_by_a_copy() const;
   // Whether a commit would change the voters.
   bool voters_are_due() const;
   bool full() const override { return full_; }

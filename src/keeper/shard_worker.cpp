@@ -1,6 +1,9 @@
 #include "keeper/shard_worker.h"
 
+#include <list>
+
 #include "base/check.h"
+#include "format/offspring.h"
 #include "format/vote_only.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
@@ -19,6 +22,8 @@ constexpr Duration kBetweenClaims = 200ms;
 // Longer than keepers take to agree again on who has which shard.
 constexpr Duration kAfterDeposal = 1s;
 constexpr Duration kBetweenMoves = 1s;
+// A child that has not served by then may need etcd.
+constexpr Duration kLongestFirstPause = 1s;
 
 class Worker final : public KeeperHost::Running {
  public:
@@ -26,6 +31,18 @@ class Worker final : public KeeperHost::Running {
       : env_(context.env),
         owner_(context, shard, context.board.read()->spec.geometry),
         disturbed_(context.env) {
+    tasks_.spawn(watch());
+    tasks_.spawn(run());
+  }
+
+  // For a child that the parent's worker keeps as its ward. See ShardTerm::inherit().
+  Worker(KeeperContext context, View first)
+      : env_(context.env),
+        owner_(context, first.shard, first.geometry()),
+        disturbed_(context.env),
+        next_claim_(Time::max()) {
+    owner_.inherit(std::move(first));
+    scheduler_.emplace(owner_);
     tasks_.spawn(watch());
     tasks_.spawn(run());
   }
@@ -39,7 +56,7 @@ class Worker final : public KeeperHost::Running {
   }
 
   Task<> run() {
-    for (;;) {
+    for (const bool is_a_ward = scheduler_.has_value(); !is_a_ward || !owner_.deposed();) {
       const Time next = co_await step();
       // Never zero, which would go on in this turn, before the connections have been heard.
       co_await disturbed_.wait_at_most(std::max<Duration>(next - env_.now(), 1ns));
@@ -76,7 +93,10 @@ class Worker final : public KeeperHost::Running {
     co_await follow(std::move(next));
     if (owner_.view().slice() != slice) scheduler_.emplace(owner_);
     Splitter& splitter = scheduler_->splitter();
-    splitter.follow_view();
+    tend_wards(splitter);
+    // A claim would interrupt the ward as it ends the child's pause.
+    splitter.follow_view(
+        [this] { return wards_.empty() || wards_.back().has_served_ || env_.now() >= birth_due_; });
     // A failover may need the room that the child's first view takes, so this cannot wait until the shard
     // serves.
     if (splitter.may_forget_child()) co_await splitter.forget_child();
@@ -87,11 +107,25 @@ class Worker final : public KeeperHost::Running {
                            return owner_.reaches(copy) && is_vouched_for(owner_, copy);
                          });
     if (!co_await owner_.publish() || !serving) co_return env_.now() + kRetry;
+    has_served_ = true;
     if (scheduler_->streamer().instant_is_due()) {
       co_await pause_for_backup(scheduler_->streamer());
       co_return env_.now();
     }
     co_return co_await scheduler_->step();
+  }
+
+  // Only etcd can give the child its own keeper. Until then the one that has made it keeps it.
+  void tend_wards(const Splitter& splitter) {
+    std::erase_if(wards_, [](const Worker& ward) { return ward.owner_.deposed(); });
+    const View& view = owner_.view();
+    if (view.splits <= splits_tended_ || !splitter.may_bear_child()) return;
+    splits_tended_ = view.splits;
+    std::optional<View> child = offspring_of(view);
+    if (!child || child->term != view.term) return;
+    TESSERA_PROBE("child kept as a ward");
+    wards_.emplace_back(owner_.context(), std::move(*child));
+    birth_due_ = env_.now() + kLongestFirstPause;
   }
 
   // An epoch ends, and the next has the same copies.
@@ -300,6 +334,10 @@ class Worker final : public KeeperHost::Running {
   uint64_t seen_takeovers_ = 0;
   std::optional<MovePermit> permit_;
   Headway headway_;
+  bool has_served_ = false;
+  std::list<Worker> wards_;
+  uint8_t splits_tended_ = 0;
+  Time birth_due_;
 
   Scope tasks_;
 };

@@ -19,7 +19,7 @@ bool may_be_drafted(const View& before, const View& next) {
                     view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
                     view.read_from, view.index_slots, view.rehashes, view.index_epoch, view.index_parts,
                     view.rehashes_of_parts, view.index_churns, view.log_doublings, view.log_shrinks,
-                    view.voters, view.former_voters, view.streams, view.offspring);
+                    view.voters, view.former_voters, view.streams, view.splits, view.offspring);
   };
   View same = before;
   changeable(same) = changeable(next);

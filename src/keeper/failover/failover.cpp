@@ -143,8 +143,6 @@ class Failover {
 
   // See View::read_from. The commit clears it if a copy is down.
   std::vector<Copy> home_for_gets(const View& view) const {
-    // The child could serve while the old copies still showed the pause.
-    if (change_.splitter != nullptr) return {};
     if (view.level() == kOldestLevel || follows_a_lapse()) return {};
     // A retired copy would miss what gets do to the expiry horizon.
     if (view.active) return view.retired.empty() ? std::vector{view.copies.front()} : std::vector<Copy>();

@@ -2,9 +2,15 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/invariant.h"
 
 namespace tessera {
+
+bool only_waits(const View& before, const View& next) {
+  return next.unproven && next.stranded && next.epoch == before.epoch &&
+         !TESSERA_MUTANT(doubt_outranks_drafts);
+}
 
 void check_succession(const View& before, const View& next) {
   TESSERA_INVARIANT(8, next.epoch >= before.epoch, next.shard, before.epoch, next.epoch);
@@ -21,8 +27,9 @@ void check_succession(const View& before, const View& next) {
     TESSERA_INVARIANT(8, same_copies && next.log_doublings == before.log_doublings, next.shard, before.epoch,
                       next.epoch);
   }
-  TESSERA_INVARIANT(9, next.generation.number == before.generation.number + 1, next.shard,
-                    before.generation.number, next.generation.number);
+  TESSERA_INVARIANT(9,
+                    next.generation.number == before.generation.number + (only_waits(before, next) ? 0 : 1),
+                    next.shard, before.generation.number, next.generation.number);
   TESSERA_INVARIANT(9, next.voters == before.voters || next.former_voters == before.voters, next.shard,
                     next.generation.number, before.voters.size(), next.voters.size());
   for (const Member& member : next.members) {

@@ -21,6 +21,8 @@ class ViewStore {
   // Commits the first view of a term over `found`, which was just read. If there was none, `spec` must still
   // be etcd's.
   Task<bool> begin_term(std::string found, std::string spec, View first);
+  // For a term that etcd has not granted, whose views are all drafts. Another stores `first`.
+  void do_without_a_term(View first) { stored_ = std::move(first); }
   // It must be level.
   Task<CommitResult> commit(View next, MovePermit::Precondition precondition);
   // Returns at once, and tries until etcd has this view or a later one.

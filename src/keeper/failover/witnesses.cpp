@@ -48,6 +48,10 @@ Task<> Witnesses::ask(Env& env, Peers& peers, std::set<std::string> also) {
     silent_.insert(server.address);
     if (!health_.dead.contains(server.address)) reads.spawn(hear(peers.at(server.address)));
   }
+  // A view keeps a server that has been removed until it is empty.
+  for (const std::string& address : also) {
+    if (health_.spec.find(address) == nullptr) reads.spawn(hear(peers.at(address)));
+  }
   co_await reads.join();
 }
 

@@ -13,8 +13,6 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenLooks = 100ms;
-// The child's keys wait from its parent's pause until its worker has looked. Only one in a cluster is next.
-constexpr Duration kBetweenLooksOfTheNext = 5ms;
 constexpr Duration kLongestWaitForBirth = 5s;
 
 // Yields nothing if etcd did not answer.
@@ -25,14 +23,14 @@ Task<std::optional<bool>> has_a_view(Coordinator& coordinator, ShardId shard) {
 
 }  // namespace
 
-void Splitter::follow_view() {
+void Splitter::follow_view(std::function<bool()> birth_is_due) {
   const View& view = owner_.view();
   if ((view.is_to_split() || !view.offspring.empty()) && !std::exchange(watches_, true))
-    tasks_.spawn(watch_etcd());
+    tasks_.spawn(watch_etcd(std::move(birth_is_due)));
 }
 
-Task<> Splitter::watch_etcd() {
-  while (!owner_.view().offspring.empty() && !co_await see_to_birth())
+Task<> Splitter::watch_etcd(std::function<bool()> birth_is_due) {
+  while (!owner_.view().offspring.empty() && !(birth_is_due() && co_await see_to_birth()))
     co_await sleep_for(owner_.env(), kBetweenLooks);
   const ShardId elder = owner_.view().slice().child() - 1U;
   while (owner_.view().is_to_split() && !has_its_turn_) {
@@ -42,11 +40,18 @@ Task<> Splitter::watch_etcd() {
   watches_ = has_its_turn_;
 }
 
+bool Splitter::may_bear_child() const {
+  return !owner_.view().offspring.empty() &&
+         ((owner_.is_spread() &&
+           (owner_.is_shown_by_a_copy() || TESSERA_MUTANT(birth_in_the_parents_pause))) ||
+          TESSERA_MUTANT(birth_before_quorum));
+}
+
 // Yields whether the child has served. Its servers then know of it, should etcd forget.
 Task<bool> Splitter::see_to_birth() {
   const std::optional<View> child = offspring_of(owner_.view());
-  // Until a quorum shows the split, a recovery of etcd could go on from the view before it.
-  if (child_has_served_ || !child || !(owner_.is_spread() || TESSERA_MUTANT(birth_before_quorum)))
+  // A power cut would undo a split that is only a draft, and leave two shards with the same keys.
+  if (child_has_served_ || !child || !may_bear_child() || owner_.view().drafts != 0)
     co_return child_has_served_;
   Coordinator& coordinator = owner_.context().coordinator;
   const std::string key = view_key(child->shard);
@@ -136,6 +141,25 @@ Task<bool> Splitter::give_log(Copy from, Copy to) {
   co_return co_await transfer_log(owner_, from, std::move(table), {std::move(to)}, done, {}, nullptr);
 }
 
+// With this word, gets go on from the child's copies although it has no keeper. It names no view, since
+// clients find the child's in the parent's. The CAS fails if it comes after the child's keeper.
+Task<bool> Splitter::show_pause(ShardId child, Copy copy) {
+  if (!owner_.reaches(copy)) co_return false;
+  const EpochWord paused{.epoch = owner_.view().epoch,
+                         .paused = 1,
+                         .lapses = owner_.servers().settled(*owner_.view().member(copy.member))};
+  EpochWord before;
+  Round reading;
+  reading.read(owner_.link(copy), Directory::signs(child), mutable_bytes_of(before));
+  if (!co_await reading) co_return false;
+  if (corrected(before).revision != 0) co_return true;
+  Word found;
+  Round writing;
+  writing.cas(owner_.link(copy), Directory::signs(child), as_word(before), with_word_check(as_word(paused)),
+              found);
+  co_return co_await writing;
+}
+
 // Each copy passes on its own log. A write in doubt may know that its record has reached just that one.
 Task<bool> Splitter::finish(View& next) {
   View child = upper_half(next, heads_);
@@ -143,6 +167,7 @@ Task<bool> Splitter::finish(View& next) {
   bool good = true;
   TaskGroup writes(owner_.env());
   for (size_t i = 0; i < heads_.size(); ++i) writes.spawn(give_log(next.copies[i], heads_[i]), good);
+  for (const Copy& head : heads_) writes.spawn(show_pause(child.shard, head), good);
   writes.spawn(segments_.write_to(heads_), good);
   writes.spawn(give_guarded(owner_, child.shard, next.copies), good);
   co_await writes.join();
@@ -163,11 +188,8 @@ Task<bool> Splitter::finish(View& next) {
 Task<bool> await_birth(Env& env, Coordinator& coordinator, ShardId shard) {
   const Time end = env.now() + kLongestWaitForBirth;
   bool has_waited = false;
-  for (bool is_next = false; env.now() < end && co_await has_a_view(coordinator, shard) == false;
-       has_waited = true) {
-    is_next = is_next || co_await has_a_view(coordinator, shard - 1U) == true;
-    co_await sleep_for(env, is_next ? kBetweenLooksOfTheNext : kBetweenLooks);
-  }
+  for (; env.now() < end && co_await has_a_view(coordinator, shard) == false; has_waited = true)
+    co_await sleep_for(env, kBetweenLooks);
   co_return has_waited;
 }
 

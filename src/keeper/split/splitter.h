@@ -12,8 +12,9 @@ class Splitter {
   Splitter(ShardTerm& owner, SegmentTable& segments, Extents& extents)
       : owner_(owner), segments_(segments), extents_(extents) {}
 
-  // Call it after each survey, whether or not the shard serves. It deals with etcd in the background.
-  void follow_view();
+  // Call it after each survey, whether or not the shard serves. It deals with etcd in the background, and
+  // puts the child's first view there once that is due.
+  void follow_view(std::function<bool()> birth_is_due);
   // Whether only a pause is lacking, for which reconfigure() calls the next two.
   bool ready();
   // Before the fence. Nothing that it does matters unless the split is committed.
@@ -21,6 +22,9 @@ class Splitter {
   // With every log sealed. It replaces `next` by the view that commits the split.
   Task<bool> finish(View& next);
 
+  // Whether the child may begin to serve. Until a quorum shows the split, a recovery of etcd could go on from
+  // the view before it. Until a copy does, gets may be reading the child's keys in the parent's pause.
+  bool may_bear_child() const;
   // Whether the view can do without the child's first one.
   bool may_forget_child() const {
     return child_has_served_ && !owner_.view().offspring.empty() && owner_.certain();
@@ -28,10 +32,11 @@ class Splitter {
   Task<bool> forget_child();
 
  private:
-  Task<> watch_etcd();
+  Task<> watch_etcd(std::function<bool()> birth_is_due);
   Task<bool> see_to_birth();
   Task<bool> touch_heads();
   Task<bool> give_log(Copy from, Copy to);
+  Task<bool> show_pause(ShardId child, Copy copy);
 
   ShardTerm& owner_;
   SegmentTable& segments_;

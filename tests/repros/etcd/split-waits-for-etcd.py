@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Marks: open
 """While etcd is down every request goes on, also if it fails in a pause of a split.
 
-Promises: P28 and P24 (docs/promises.md, "etcd is down"; the README lists the bug). A relay in front of etcd
+Promises: P28 and P24 (docs/promises.md, "etcd is down"). A relay in front of etcd
 changes nothing, and only times the fault: etcd freezes once it has answered the commit that begins a pause.
 It stays frozen until every key has been read and written, or for 15 s. In the control it freezes only in the
 split's first pause.

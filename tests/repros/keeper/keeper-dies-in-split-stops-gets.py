@@ -1,11 +1,8 @@
 #!/usr/bin/env python3
-# Marks: open
 """With no keeper and every server healthy, a gateway's gets go on, also if the keeper crashed during a split.
 
 Promises: P29, and P30 with P108 (a split pauses a shard "as a planned move does"). The only keeper gets
 SIGKILL as it reports that a shard has split. In the control it gets it once the split is over.
-
-A split's pause names no home for gets, and the child's first view is still in that pause.
 """
 
 import sys

@@ -284,6 +284,53 @@ void a_draft_reaches_one_server(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+// The operator removes a server that the view still lists.
+void a_draft_reaches_only_a_server_that_is_then_removed(Stage& stage) {
+  stage.put_some();
+  ServerProcess& leaving = *stage.bystanders().front();
+  lose_etcd(stage);
+  stage.bystanders().back()->machine.pause();
+  stage.until_probe("view drafted");
+  for (const ServerProcess& server : stage.servers) {
+    if (&server != &leaving) stage.hold(stage.keeper(), server);
+  }
+  stage.await("one server has the draft", [&] { return has_a_draft(stage, leaving); });
+  stage.keeper().lose_power();
+  stage.bystanders().back()->machine.resume();
+  stage.world.run_for(10ms);  // Its commit is lost.
+  stage.etcd.machine().resume();
+  stage.edit([&](Spec& spec) {
+    std::erase_if(spec.servers, [&](const ServerSpec& each) { return each.address == leaving.role.address; });
+  });
+  stage.add_keeper();
+  stage.await("the shard has left it",
+              [&] { return stage.view().member_at(leaving.role.address) == nullptr; });
+}
+
+// The next keeper reaches only the two servers that have restarted, which were a quorum of etcd's view.
+void drafts_turn_up_after_a_view_was_marked_as_unproven(Stage& stage) {
+  stage.put_some();
+  const std::array restarted{&stage.home(), stage.bystanders().front()};
+  const std::array survivors{&stage.standby(), stage.bystanders().back()};
+  lose_etcd(stage);
+  for (ServerProcess* server : restarted) {
+    server->kill();
+    stage.world.run_for(3s);
+  }
+  stage.put(stage.client(), "sword", "bought");
+  for (ServerProcess* server : restarted) server->start();
+  stage.replace_keeper();
+  for (const ServerProcess* server : survivors) stage.hold(stage.keeper(), *server);
+  stage.etcd.machine().resume();
+  stage.await("the view is unproven", [&] { return stage.view().unproven; });
+  stage.world.run_for(stage.world.dice.any_scale(1ms, 5s));
+  for (const ServerProcess* server : survivors) stage.release(stage.keeper(), *server);
+  stage.world.run_for(4s);
+  expect(!stage.view().unproven && !is_doubted(stage), "the drafts count, with no operator");
+  expect_etcd_to_have_caught_up(stage);
+  stage.expect_value("sword", "bought");
+}
+
 // The draft lists a restored server of another group, in order to sweep it.
 void a_draft_reaches_only_the_server_that_it_adds(Stage& stage) {
   stage.put_some();
@@ -377,6 +424,14 @@ std::vector<Story> draft_stories() {
        a_draft_reaches_only_the_server_that_it_adds,
        {.servers = 8, .groups = 2, .shards = 2},
        {}},
+      {"ADraftReachesOnlyAServerThatIsThenRemoved",
+       a_draft_reaches_only_a_server_that_is_then_removed,
+       {},
+       {}},
+      {"DraftsTurnUpAfterAViewWasMarkedAsUnproven",
+       drafts_turn_up_after_a_view_was_marked_as_unproven,
+       {.k = 1, .servers = 4},
+       {"doubt_outranks_drafts"}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},

@@ -75,6 +75,99 @@ void etcd_is_lost_in_a_split(Stage& stage) {
   end_a_split(stage);
 }
 
+// Returns in the turn of some step from the split's fence on, until the child has its own keeper.
+void until_any_step_of_the_pause(Stage& stage) {
+  stage.until_probe("extents given");
+  stage.until_probe("planned pause begins");
+  auto left = static_cast<int>(stage.world.dice.below(20));
+  const ProbeWatch watch([&](std::string_view) { --left; });
+  stage.world.run_until([&] { return left <= 0; }, 1s);
+}
+
+void expect_every_key_at_once(Stage& stage, ClientProcess& reader, const std::string& value) {
+  for (int k = 0; k < 60; ++k) {
+    const Duration start = stage.world.now();
+    expect(stage.get(reader, key(k)).value == value && stage.world.now() - start < 100ms, "gets go on");
+  }
+}
+
+void the_last_keeper_dies_in_a_splits_pause(Stage& stage) {
+  begin_a_split(stage);
+  ClientProcess& reader = stage.client();
+  until_any_step_of_the_pause(stage);
+  // What it has just sent reaches only some of the servers.
+  for (const ServerProcess& server : stage.servers) {
+    if (stage.world.dice.one_in(2)) stage.hold(stage.keeper(), server);
+  }
+  stage.world.run_for(stage.world.dice.any_scale(1us, 5ms));
+  stage.keeper().lose_power();
+  for (int round = 0; round < 12; ++round, stage.world.run_for(500ms))
+    expect_every_key_at_once(stage, reader, "old");
+  stage.add_keeper();
+  end_a_split(stage);
+}
+
+// The writes fill each half's log several times.
+void etcd_stops_in_a_splits_pause(Stage& stage) {
+  begin_a_split(stage);
+  ClientProcess& writer = stage.client();
+  until_any_step_of_the_pause(stage);
+  stage.world.run_for(stage.world.dice.any_scale(1us, 5ms));
+  stage.etcd.machine().pause();
+  const auto overwrite = [&](const std::string& value) {
+    for (int k = 0; k < 60; ++k) stage.put(writer, key(k), value);
+  };
+  for (const char letter : {'a', 'b', 'c'}) overwrite(std::string(300, letter));
+  stage.home().kill();
+  stage.world.run_for(1s);
+  overwrite("old");
+  if (stage.world.dice.one_in(2)) stage.replace_keeper();
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  end_a_split(stage);
+  expect(stage.etcd.disk().items.at(kDoubtKey).value != kDoubted, "no keeper takes etcd for an old copy");
+}
+
+// The reader still has the parent's paused view, and finds every copy in that pause.
+void no_copy_hears_that_the_parents_pause_has_ended(Stage& stage) {
+  stage.add_keeper();
+  stage.world.run_for(10s);
+  const std::string sword = key_in(stage, 1, 1, "sword");
+  stage.put(stage.client(), sword, "old");
+  ask_for_shards(stage, 2);
+  stage.until_probe("child's log given");
+  KeeperProcess& keeper = *std::ranges::find_if(
+      stage.keepers, [&](const auto& each) { return stage.view().keeper.starts_with(each.machine.name); });
+  keeper.machine.pause();
+  ClientProcess& reader = stage.client();
+  stage.get(reader, sword);
+  keeper.machine.resume();
+  stage.until_probe("view published");
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (const ServerProcess* server : stage.bystanders()) stage.hold(reader, *server);
+  for (const ServerProcess* copy : copies) {
+    stage.hold(keeper, *copy);
+    stage.network.reject(keeper.machine, copy->machine, true);
+  }
+  // The other keeper reaches no more servers, so it gets only the child.
+  const KeeperProcess& other =
+      &keeper == &stage.keepers.front() ? stage.keepers.back() : stage.keepers.front();
+  for (const int which : {0, 1})
+    stage.network.reject(other.machine, stage.bystanders().at(which)->machine, true);
+  stage.world.run_for(1400ms);
+  Request put = putting(sword, "new");
+  put.timeout = 200ms;
+  const Answer answer = stage.finish(stage.start(stage.client(), put));
+  const Answer got = stage.finish(stage.start(reader, {.key = sword, .timeout = 100ms}));
+  expect(answer.status != TESSERA_OK || got.value != "old",
+         "no get goes by the parent once the child serves");
+  for (const ServerProcess* copy : copies) {
+    stage.release(keeper, *copy);
+    stage.network.reject(keeper.machine, copy->machine, false);
+  }
+  until_split(stage, 2);
+}
+
 void the_home_dies_before_the_child_has_served(Stage& stage) {
   ClientProcess& writer = stage.client();
   ask_for_shards(stage, 2);
@@ -132,7 +225,7 @@ void the_home_goes_back_to_before_the_child_had_its_log(Stage& stage) {
   ServerProcess& home = stage.home();
   stage.until_probe("extents given");
   const std::string snapshot = home.snapshot();
-  stage.await("the child is born", [&] { return stage.views().size() == 2; });
+  stage.until_probe("child kept as a ward");
   stage.keeper().kill();
   stage.world.run_for(3s);
   home.go_back(snapshot);
@@ -141,6 +234,7 @@ void the_home_goes_back_to_before_the_child_had_its_log(Stage& stage) {
     std::fill_n(&server.region()[directory.receipt(ShardId{0}, 0)], directory.receipt_words() * kWordBytes,
                 0);
   stage.add_keeper();
+  stage.await("the child is born", [&] { return stage.views().size() == 2; });
   const auto child = [&] { return &stage.views().at(ShardId{1}); };
   stage.await("the child serves", [&] { return child()->active || child()->stranded; });
   expect(child()->active && child()->member_at(home.role.address)->life != 0,
@@ -353,6 +447,12 @@ std::vector<Story> split_stories() {
       {"TheKeeperDiesInASplit", the_keeper_dies_in_a_split, kFolding, {}},
       {"AServerDiesInASplit", a_server_dies_in_a_split, kFolding, {}},
       {"EtcdIsLostInASplit", etcd_is_lost_in_a_split, kFolding, {}},
+      {"TheLastKeeperDiesInASplitsPause", the_last_keeper_dies_in_a_splits_pause, kFolding, {}},
+      {"EtcdStopsInASplitsPause", etcd_stops_in_a_splits_pause, kFolding, {}},
+      {"NoCopyHearsThatTheParentsPauseHasEnded",
+       no_copy_hears_that_the_parents_pause_has_ended,
+       {.servers = 7, .fold_age_ms = 10, .slots = 256, .part_slots = 64, .most_splits = 1},
+       {"birth_in_the_parents_pause"}},
       {"TheHomeDiesBeforeTheChildHasServed",
        the_home_dies_before_the_child_has_served,
        kNotFolding,
