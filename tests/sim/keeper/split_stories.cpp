@@ -141,10 +141,10 @@ void no_copy_hears_that_the_parents_pause_has_ended(Stage& stage) {
   keeper.machine.pause();
   ClientProcess& reader = stage.client();
   stage.get(reader, sword);
+  reader.machine.pause();
   keeper.machine.resume();
   stage.until_probe("view published");
   const std::array copies{&stage.home(), &stage.standby()};
-  for (const ServerProcess* server : stage.bystanders()) stage.hold(reader, *server);
   for (const ServerProcess* copy : copies) {
     stage.hold(keeper, *copy);
     stage.network.reject(keeper.machine, copy->machine, true);
@@ -158,6 +158,7 @@ void no_copy_hears_that_the_parents_pause_has_ended(Stage& stage) {
   Request put = putting(sword, "new");
   put.timeout = 200ms;
   const Answer answer = stage.finish(stage.start(stage.client(), put));
+  reader.machine.resume();
   const Answer got = stage.finish(stage.start(reader, {.key = sword, .timeout = 100ms}));
   expect(answer.status != TESSERA_OK || got.value != "old",
          "no get goes by the parent once the child serves");
