@@ -14,16 +14,14 @@ auto news(auto& view) {
 }  // namespace
 
 bool may_be_drafted(const View& before, const View& next) {
-  const auto changeable = [](auto& view) {
-    return std::tie(view.revision, view.generation, view.origin, view.epoch, view.active, view.must_replay,
-                    view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
-                    view.read_from, view.index_slots, view.rehashes, view.index_epoch, view.index_parts,
-                    view.rehashes_of_parts, view.index_churns, view.log_doublings, view.log_shrinks,
-                    view.voters, view.former_voters, view.streams, view.splits, view.offspring);
+  // Any other field may change, so that no new one can stop a failover.
+  const auto for_etcd = [](auto& view) {
+    return std::tie(view.spec.level, view.stranded, view.unproven, view.loss, view.losses_accepted,
+                    view.losses_settled, view.losses_without_backup, view.blind_loss, view.unmarked_loss);
   };
-  View same = before;
-  changeable(same) = changeable(next);
-  if (before.level() > kOldestLevel && next.level() == before.level()) news(same) = news(next);
+  View same = next;
+  for_etcd(same) = for_etcd(before);
+  if (before.level() == kOldestLevel) news(same) = news(before);
   return !before.copies.empty() && !next.copies.empty() && !before.stranded &&
          archive::encode(same) == archive::encode(next) &&
          publishable(next).size() <= Directory(next.geometry()).room_for_view() && !TESSERA_MUTANT(no_drafts);

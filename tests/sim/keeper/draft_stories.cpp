@@ -284,6 +284,19 @@ void a_draft_reaches_one_server(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+// The save's record carries the old id along, so the replay notes that in the view.
+void a_replay_meets_an_old_id_without_etcd(Stage& stage) {
+  ClientProcess& game = stage.client();
+  stage.finish(stage.start(game, {.op = TESSERA_PUT, .key = "player", .value = "sword", .id = "order"}));
+  stage.world.run_for(62s);
+  lose_etcd(stage);
+  stage.put(game, "player", "saved");
+  stage.home().kill();
+  stage.expect_value("player", "saved");
+  expect_etcd_to_catch_up(stage);
+  expect(stage.view().replayed_ids.until_s != 0, "the story's replay has met an old id");
+}
+
 // The operator removes a server that the view still lists.
 void a_draft_reaches_only_a_server_that_is_then_removed(Stage& stage) {
   stage.put_some();
@@ -432,6 +445,7 @@ std::vector<Story> draft_stories() {
        drafts_turn_up_after_a_view_was_marked_as_unproven,
        {.k = 1, .servers = 4},
        {"doubt_outranks_drafts"}},
+      {"AReplayMeetsAnOldIdWithoutEtcd", a_replay_meets_an_old_id_without_etcd, {}, {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},

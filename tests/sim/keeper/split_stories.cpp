@@ -149,11 +149,11 @@ void no_copy_hears_that_the_parents_pause_has_ended(Stage& stage) {
     stage.hold(keeper, *copy);
     stage.network.reject(keeper.machine, copy->machine, true);
   }
-  // The other keeper reaches no more servers, so it gets only the child.
+  // The other keeper reaches no more servers, so it gets only the child, and replaces its home.
   const KeeperProcess& other =
       &keeper == &stage.keepers.front() ? stage.keepers.back() : stage.keepers.front();
-  for (const int which : {0, 1})
-    stage.network.reject(other.machine, stage.bystanders().at(which)->machine, true);
+  for (const ServerProcess* server : {copies.front(), stage.bystanders().front()})
+    stage.network.reject(other.machine, server->machine, true);
   stage.world.run_for(1400ms);
   Request put = putting(sword, "new");
   put.timeout = 200ms;
@@ -162,10 +162,8 @@ void no_copy_hears_that_the_parents_pause_has_ended(Stage& stage) {
   const Answer got = stage.finish(stage.start(reader, {.key = sword, .timeout = 100ms}));
   expect(answer.status != TESSERA_OK || got.value != "old",
          "no get goes by the parent once the child serves");
-  for (const ServerProcess* copy : copies) {
-    stage.release(keeper, *copy);
-    stage.network.reject(keeper.machine, copy->machine, false);
-  }
+  for (const ServerProcess* copy : copies) stage.release(keeper, *copy);
+  for (const ServerProcess& server : stage.servers) stage.wall_off(server, false);
   until_split(stage, 2);
 }
 
