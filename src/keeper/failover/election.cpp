@@ -53,6 +53,7 @@ struct Electorate {
   size_t listed = 0;
   std::vector<const Member*> up;
   std::vector<const Member*> down;
+  std::vector<const Member*> leaving;  // And up.
 };
 
 Electorate find_electorate(const View& view, const std::set<std::string>& contested) {
@@ -75,6 +76,8 @@ Electorate find_electorate(const View& view, const std::set<std::string>& contes
     const ServerSpec* server = view.spec.find(member.address);
     if (server != nullptr && may_vote(*server) && !view.is_displaced(member))
       (member.up ? all.up : all.down).push_back(&member);
+    if (server != nullptr && server->group == group && !may_vote(*server) && member.up)
+      all.leaving.push_back(&member);
   }
   all.one_may_be_up = std::ranges::any_of(
       all.down, [&](const Member* member) { return contested.contains(member->address); });
@@ -96,8 +99,16 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, bool 
   // were only paused, the group then still has a majority after m others have crashed.
   const Geometry& geometry = view.geometry();
   std::vector<const Member*> chosen = all.up;
+  const auto count = [&] { return count_votes(weigh(chosen, geometry.m, by_rack)); };
+  // But they may be dead, so those that are being drained stand in for them. The drain then waits.
+  for (const Member* member : all.leaving) {
+    const uint32_t before = count();
+    if (all.down.empty() || before >= geometry.least_votes()) break;
+    chosen.push_back(member);
+    if (count() <= before) chosen.pop_back();
+  }
   for (const Member* member : all.down) {
-    if (count_votes(weigh(chosen, geometry.m, by_rack)) >= geometry.least_votes()) break;
+    if (count() >= geometry.least_votes()) break;
     if (!view.loss.lists_member(member->id)) chosen.push_back(member);
   }
   std::vector<Voter> voters = weigh(chosen, geometry.m, by_rack);

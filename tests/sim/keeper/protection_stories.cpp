@@ -2,6 +2,7 @@
 #include <set>
 
 #include "admin/servers.h"
+#include "format/vote_only.h"
 #include "keeper/space/group.h"
 #include "sim/stories.h"
 
@@ -286,6 +287,40 @@ void an_operator_asks_to_survive_two_racks(Stage& stage) {
   expect(ask_to_survive(stage, 2).status == TESSERA_INVALID, "four racks do not allow two");
 }
 
+// The first crash is repaired, so the data survives the second.
+void two_servers_die_in_turn_while_the_home_is_draining(Stage& stage) {
+  stage.put_some();
+  stage.standby().kill();
+  stage.until_failover();
+  stage.await_whole();
+  stage.edit([leaving = stage.home().role.address](Spec& spec) {
+    for (ServerSpec& server : spec.servers) set_leaving(server, server.address == leaving);
+  });
+  stage.world.run_for(stage.world.dice.any_scale(300ms, 5s));
+  stage.standby().kill();
+  stage.put(stage.client(), "sword", "bought");
+}
+
+// With one of three racks out, only one of the other two can be a quorum. See
+// journal/bug-votes-only-for-a-whole-group.md.
+template <bool kLarger>
+void a_second_of_three_racks_dies(Stage& stage) {
+  stage.put_some();
+  for (const std::string_view rack : {"c", kLarger ? "a" : "b"}) {
+    for (ServerProcess& server : stage.servers) {
+      if (server.role.rack == rack) server.kill();
+    }
+    stage.world.run_for(5s);
+  }
+  const Answer answer = stage.finish(stage.start(stage.client(), putting("sword", "bought")));
+  if (answer.status == TESSERA_OK) return;
+  expect(stage.run(stage.inspect()).shards.front().lacks_quorum, "status says why it waits");
+  stage.waive_quorum();
+  stage.until_failover();
+  stage.check();
+  expect(false, "the shard needs no operator");
+}
+
 }  // namespace
 
 std::vector<Story> protection_stories() {
@@ -346,6 +381,19 @@ std::vector<Story> protection_stories() {
        an_operator_asks_to_survive_two_racks,
        {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "aabcde"},
        {}},
+      {"TwoServersDieInTurnWhileTheHomeIsDraining",
+       two_servers_die_in_turn_while_the_home_is_draining,
+       {.servers = 4, .fold_age_ms = 200},
+       {}},
+      {"TheSmallerOfTheLastTwoRacksDies",
+       a_second_of_three_racks_dies<false>,
+       {.k = 1, .servers = 6, .fold_age_ms = 200, .racks = "aaabbc"},
+       {}},
+      {"TheLargerOfTheLastTwoRacksDies",
+       a_second_of_three_racks_dies<true>,
+       {.k = 1, .servers = 6, .fold_age_ms = 200, .racks = "aaabbc"},
+       {},
+       "the shard needs no operator"},
       {"OneServerIsLeftOfARack",
        one_server_is_left_of_a_rack,
        {.servers = 11, .fold_age_ms = 200, .slots = 2728, .racks = "aaaabbbbccc", .max_segments = 512},
