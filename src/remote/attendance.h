@@ -21,6 +21,10 @@ inline Word stamp_at(int64_t time_ms, uint16_t lapses = 0, uint32_t server_lead_
   return with_word_check(as_word(StampWord{time_ms, lapses, server_lead_ms}));
 }
 
+// A client's word that it had the server in view throughout the lapse which ended with that number. From
+// level 4 on it lies in the place of the other stamp, and would pass for the oldest.
+inline Word testimony_of(uint16_t lapses) { return stamp_at(1, lapses); }
+
 // One reader's judgement of one server. Give it the readings in the order in which they were sent.
 class Attendance {
  public:

@@ -39,6 +39,7 @@ std::vector<Story> stories() {
   std::ranges::move(backlog_stories(), std::back_inserter(all));
   std::ranges::move(identity_stories(), std::back_inserter(all));
   std::ranges::move(lapse_stories(), std::back_inserter(all));
+  std::ranges::move(watch_stories(), std::back_inserter(all));
   std::ranges::move(receipt_stories(), std::back_inserter(all));
   std::ranges::move(move_stories(), std::back_inserter(all));
   std::ranges::move(pause_stories(), std::back_inserter(all));

@@ -98,6 +98,8 @@ std::vector<Story> verdict_stories();
 std::vector<Story> identity_stories();
 // Servers that go back, or only pause, while no keeper has them in view.
 std::vector<Story> lapse_stories();
+// A server that crashes in such a time.
+std::vector<Story> watch_stories();
 // Servers that go back by less than any count shows.
 std::vector<Story> receipt_stories();
 // Keepers that watch the servers and each other, and share the shards.

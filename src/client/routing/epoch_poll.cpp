@@ -60,8 +60,15 @@ Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_pt
   lacks_a_keeper_ = belief == Belief::kNone || belief == Belief::kWatched;
   if (lacks_a_keeper_ && !covers(stamped_, sent, kViewLease)) cluster_.look_everywhere();
   if (belief == Belief::kNone) return {};
+  const bool kept_sight =
+      was_on(*link) && watched_since_.order <= sent_.order && covers(sent_, cluster_.moment(), kViewLease);
   believed_on_ = link;
-  lapses_ = reading.decoded().lapses;
+  const uint16_t before = std::exchange(lapses_, reading.decoded().lapses);
+  if (lapses_ == next_lapse(before) && reading.has_level_4() && reading.of_level_3 != testimony_of(lapses_) &&
+      (kept_sight || TESSERA_MUTANT(testify_after_a_gap))) {
+    link->cas(Directory(cluster_.geometry()).stamp_of_level_3(), reading.of_level_3, testimony_of(lapses_));
+    link->flush();
+  }
   const Moment as_of = belief == Belief::kAsOfTheLast ? answered_ : sent;
   if (!lacks_a_keeper_ || TESSERA_MUTANT(writes_without_keeper)) stamped_ = as_of;
   return as_of;

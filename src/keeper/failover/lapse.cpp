@@ -19,6 +19,12 @@ bool is_awaited(ShardTerm& owner, const View& view, uint32_t id) {
   return loss == health->spec.losses.end() || !loss->switched_off || !loss->lists_member(id);
 }
 
+// Whether a client had it in view through the only lapse that the shard has yet to settle. It must be held.
+bool was_watched(ShardTerm& owner, const Member& member) {
+  return owner.context().board.standings().was_watched(member.incarnation + member.life,
+                                                       next_lapse(owner.servers().settled(member)));
+}
+
 // The slots that its records would publish.
 Task<bool> read_chunk(ShardOwner& owner, const Copy& copy, const ChunkTable& table, uint32_t head,
                       Scratch& scratch, ChunkBytes& chunk, std::vector<SlotAt>& slots) {
@@ -93,7 +99,8 @@ bool may_trust_copies(ShardTerm& owner, const View& view, std::span<const Lapse>
     if (matters && !owner.servers().lapses(member)) return false;
   }
   const auto is_sound = [&](const Copy& copy) {
-    return view.is_up(copy.member) && std::ranges::count(lapses, copy.member, &Lapse::member) == 0;
+    return view.is_up(copy.member) && (std::ranges::count(lapses, copy.member, &Lapse::member) == 0 ||
+                                       was_watched(owner, *view.member(copy.member)));
   };
   if (std::ranges::any_of(view.copies, is_sound) || TESSERA_MUTANT(lapsed_copy_alone)) return true;
   const auto awaited = std::ranges::find_if(

@@ -24,7 +24,7 @@ std::vector<Lapse> find_lapses(ShardTerm& owner, const View& view);
 bool is_vouched_for(ShardTerm& owner, const Copy& copy);
 
 // Whether the copies may be changed now. Not while the attendant has yet to vouch for one of them, nor while
-// all of them have lapsed and one that is out may have what they have lost.
+// all of them have lapsed unwatched and one that is out may have what they have lost.
 bool may_trust_copies(ShardTerm& owner, const View& view, std::span<const Lapse> lapses, bool can_wait);
 
 // Adds to a sealed log the chunks that only another has. The transfer completes those that both have.

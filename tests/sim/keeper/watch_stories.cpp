@@ -1,0 +1,79 @@
+// A server crashes while no keeper has the others in view.
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+// As a gateway does.
+void keep_asking(Stage& stage, ClientProcess& client, Duration duration) {
+  for (const Duration end = stage.world.now() + duration; stage.world.now() < end; stage.world.run_for(250ms))
+    stage.start(client, {.key = "gold", .timeout = 200ms});
+}
+
+void a_copy_dies_while_only_a_client_watches(Stage& stage) {
+  ClientProcess& gateway = stage.client("gold");
+  keep_asking(stage, gateway, 1s);
+  stage.keeper().kill();
+  stage.put(gateway, "gold", "new");
+  keep_asking(stage, gateway, stage.world.dice.any_scale(1ms, 5s));
+  ServerProcess& victim = stage.world.dice.one_in(2) ? stage.home() : stage.standby();
+  stage.world.dice.one_in(2) ? victim.kill() : victim.lose_power();
+  keep_asking(stage, gateway, 5s);
+  stage.add_keeper();
+  keep_asking(stage, gateway, 5s);
+  expect(stage.view().active && stage.view().epoch > 1, "the shard fails over with no operator");
+  stage.expect_value("gold", "new");
+}
+
+// The client sees the home with both numbers of lapses, but not all the time in between.
+void a_watched_home_goes_back_while_a_firewall_hides_its_standby(Stage& stage) {
+  ClientProcess& gateway = stage.client("gold");
+  ClientProcess& writer = stage.client("gold");
+  keep_asking(stage, gateway, 1s);
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  const std::string snapshot = stage.home().snapshot();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  keep_asking(stage, gateway, 3s);
+  stage.home().go_back(snapshot);
+  const ServerProcess& standby = stage.standby();
+  stage.add_keeper();
+  stage.wall_off(standby, true);
+  keep_asking(stage, gateway, 6s);
+  stage.wall_off(standby, false);
+  stage.expect_value("gold", "new");
+}
+
+// Outside the standby, nothing tells this from the story above. See journal/bug-unwatched-crash-waits.md.
+void a_standby_dies_while_nobody_watches(Stage& stage) {
+  stage.client("gold").leave();
+  stage.keeper().kill();
+  ServerProcess& standby = stage.standby();
+  standby.kill();
+  stage.world.run_for(3s);
+  stage.add_keeper();
+  if (stage.finish(stage.start(stage.client(), {.key = "gold"})).status == TESSERA_OK) return;
+  standby.start();
+  stage.check();
+  expect(false, "the shard does without its dead standby");
+}
+
+}  // namespace
+
+std::vector<Story> watch_stories() {
+  return {
+      {"ACopyDiesWhileOnlyAClientWatches", a_copy_dies_while_only_a_client_watches, {}, {}},
+      {"AWatchedHomeGoesBackWhileAFirewallHidesItsStandby",
+       a_watched_home_goes_back_while_a_firewall_hides_its_standby,
+       {},
+       {"testify_after_a_gap"}},
+      {"AStandbyDiesWhileNobodyWatches",
+       a_standby_dies_while_nobody_watches,
+       {},
+       {},
+       "does without its dead standby"},
+  };
+}
+
+}  // namespace tessera::sim
