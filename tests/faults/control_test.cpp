@@ -1,4 +1,7 @@
 // The keepers or etcd fail. Neither is on the path of a request, and neither holds data.
+#include <csignal>
+#include <thread>
+
 #include "faults/story.h"
 
 namespace tessera::faults {
@@ -15,13 +18,16 @@ void fail_home_over(Story& story) {
   story.testbed.wait_until_healed();
 }
 
-void lose_the_home_while_every_keeper_is_down(bool restarts) {
+void lose_the_home_while_nobody_watches(bool restarts) {
   Story story;
   story.store_in_stripes();
-  story.start_load();
+  const std::vector<pid_t> clients = story.start_load();
 
   const std::string home = story.testbed.roles().home;
   story.kill_together(story.testbed.keepers());
+  for (const pid_t client : clients) ::kill(client, SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+  for (const pid_t client : clients) ::kill(client, SIGCONT);
   ASSERT_TRUE(rig::eventually([&] { return story.cluster.status()["shards"][0]["unvouched"] == true; }));
   story.cluster.kill(home);  // Nobody is there to see it.
   if (!restarts) story.testbed.network().close_relay(home);
@@ -40,11 +46,25 @@ void lose_the_home_while_every_keeper_is_down(bool restarts) {
   story.expect_promises_kept();
 }
 
-TEST(Control, EveryKeeperIsDownForAWhile) { lose_the_home_while_every_keeper_is_down(true); }
+TEST(Control, EveryKeeperIsDownForAWhile) {
+  Story story;
+  story.store_in_stripes();
+  story.start_load();
 
-TEST(Control, EveryKeeperIsDownForAWhileAndTheHomeForGood) {
-  lose_the_home_while_every_keeper_is_down(false);
+  const std::string home = story.testbed.roles().home;
+  story.kill_together(story.testbed.keepers());
+  ASSERT_TRUE(rig::eventually([&] { return story.cluster.status()["shards"][0]["unvouched"] == true; }));
+  story.cluster.kill(home);  // Nobody is there to see it.
+  story.testbed.network().close_relay(home);
+  story.cluster.start("keeper-0");
+  story.work();
+  story.cluster.wait_until_whole();
+  story.expect_promises_kept();
 }
+
+TEST(Control, TheHomeRestartsAfterNobodyHasWatched) { lose_the_home_while_nobody_watches(true); }
+
+TEST(Control, TheHomeIsDeadForGoodAfterNobodyHasWatched) { lose_the_home_while_nobody_watches(false); }
 
 TEST(Control, EtcdIsDownForAWhile) {
   Story story;
