@@ -46,8 +46,8 @@ Only the last was built.
 4. **Give.** Beside each copy the keeper takes extents for the child's tables and log. It marks those, the upper parts of the index and the upper half's blocks as gifts to the child, in the servers' extent tables.
    A gift belongs to the parent as long as the parent's view has yet to split.
 5. **Fence and seal,** as for a rehash. Each copy's log and tables are then copied to the child's extents on the same server.
-6. **Commit** the parent's view with half the slice, active. It holds the child's first view, which is the parent's fenced one with the other half. This commit is the split, and no draft can replace it.
-7. **Birth.** Once a quorum shows that view, the parent's keeper puts the child's first view in etcd, unless etcd has one. The child's worker has been waiting, and finds a shard whose last keeper died in a pause.
+6. **Commit** the parent's view with half the slice, active. It holds the child's first view, which is the parent's fenced one with the other half. This commit is the split.
+7. **Birth.** Once a quorum shows that view, the parent's keeper puts the child's first view in etcd, unless etcd has one. Until the child's worker has claimed it, [the parent's keeps it](bug-split-waits-for-etcd.md).
 8. The parent drops the child's first view when etcd has an active one.
 
 Each side keeps its slots' numbers, salts, epochs and addresses. A frame of the other half names a slot that is not there, as after a rehash, so folds and replays pass over it. A segment of the other half is left out when a table is read.
@@ -59,10 +59,10 @@ The pause is that of the log, which is folded urgently during step 3. The keeper
 | event | outcome |
 |---|---|
 | The keeper dies before step 6 | Its successor ends any pause with the whole slice, frees the child's extents as orphans, and goes on. Labels and the aligned part have lasted. |
-| It dies after step 6 | Its successor repeats step 7. The child's keys wait for that. |
+| It dies after step 6 | Its successor repeats step 7. The child's writes wait for that. |
 | A home or a standby dies before step 6 | An ordinary failover. The split waits for the rebuild. |
 | One dies after it | Both shards fail over. Each of the child's copies is that of the parent as it was sealed, so the argument for a replay is unchanged. |
-| etcd fails in step 6 or 7 | The shard, or the child, waits for etcd. This is the one new way to lose availability. |
+| etcd fails in step 6 or 7 | Both shards go on by drafts. |
 | etcd goes back to before step 6 | The parent's servers contradict it, as for any view. No child was born unless a quorum has published the split, so a recovery finds it. |
 | etcd forgets the child | Putting the first view there again is only an etcd that has gone back. A worker never makes an empty view for a shard that is no root, and asks the servers for traces of it. |
 | A recovery finds a child, and of its parent only a view from before the split | That view is out of date for certain, and the parent counts as lost. |
@@ -98,7 +98,6 @@ These are single runs on a machine that was overloaded by other work.
 ## What is left
 
 - The protocol has no formal model. It has this table, 19 stories, 9 mutants and the seeds.
-- In one of 1,400 seeds with splits, a shard's keeper was deposed again and again, and the shard stayed without one. The likely cause is a draft that had reached only a restored server of another group, which `Witnesses::ask` passes over. No story shows it yet, and the seed has since become another run.
 - A child's first activation is logged and counted as a failover.
 - A backup scans as many ranges at once as the cluster has roots, however often those have split.
 - At `b62e005`, seed 280 of the profile `splits` has a stale read in a shard that has not split, and the other 799 of the first 800 pass. The only keeper's wall clock was 10 s ahead, and its monotonic clock ran twice as fast, so its last stamp lay 3 s in the future. It died, the home went back to a snapshot, and a client found that stamp new. The promises exclude such a rate around a restore, but the simulator does not.
