@@ -103,6 +103,12 @@ class Recovery {
     co_return co_await coordinator_.transact({.expects = {stored}, .erases = {kSpecKey}});
   }
 
+  void judge_proof(const Witnesses& witnesses, View& view) const {
+    const bool lacks_proof = witnesses.may_have_missed_a_view();
+    view.unproven = !assurances_.survivors_are_current && (view.unproven || lacks_proof);
+    if (assurances_.survivors_are_current && lacks_proof) leave_the_votes_to_survivors(witnesses, view);
+  }
+
   Task<Failure> store_view(View published) {
     const std::string shard = "shard " + std::to_string(published.shard);
     for (size_t tries = 0; tries < kMostTries + health_.dead.size(); ++tries) {
@@ -139,9 +145,7 @@ class Recovery {
       // It is a child's first view, and only the parent's keeper can tell when that may serve.
       if (stored.revision == 0 && view.revision != 0 && view.splits > 0 && view.keeper.empty())
         co_return std::nullopt;
-      const bool lacks_proof = witnesses.may_have_missed_a_view();
-      view.unproven = !assurances_.survivors_are_current && (view.unproven || lacks_proof);
-      if (assurances_.survivors_are_current && lacks_proof) leave_the_votes_to_survivors(witnesses, view);
+      judge_proof(witnesses, view);
       // Its child has been born, so it has gone on from this view, and what is left of that is out of date.
       const HashSlice slice = HashSlice::among(view.geometry().shards, shards_, view.shard);
       if (view.splits < slice.splits && (view.revision == 0 || !TESSERA_MUTANT(recover_unsplit_parent))) {
