@@ -27,12 +27,13 @@ std::vector<std::string> folders_of(const fs::path& link) {
   return folders;
 }
 
-// Those that have a line. Until then a copy may lack keys, and no sync succeeds.
+// Those that have had a line. Until then a copy may lack keys, and no sync succeeds.
 std::vector<std::string> whole_folders_of(const fs::path& link) {
   std::vector<std::string> folders = folders_of(link);
   std::erase_if(folders, [](const fs::path& folder) {
     backup::FolderDisk disk(folder.parent_path(), backup::FolderDisk::Access::kRead);
-    return !archiver::read_line(disk, std::stoull(folder.filename(), nullptr, 16));
+    const uint64_t cluster_id = std::stoull(folder.filename(), nullptr, 16);
+    return !archiver::read_line(disk, cluster_id) && !archiver::has_drawn_lines(disk, cluster_id);
   });
   return folders;
 }
@@ -60,7 +61,7 @@ bool has_archive(const local::ClusterDir& dir) {
 }
 
 void take_over_archive(const local::ClusterDir& dir, const Config& config,
-                       std::vector<std::string> archivers) {
+                       std::vector<std::string> archivers, bool allows_older) {
   Admin admin(config);
   const fs::path root = dir.archive_path();
   settle_on_one_archive(root);
@@ -72,7 +73,7 @@ void take_over_archive(const local::ClusterDir& dir, const Config& config,
     const backup::ArchiveDisks disks(folders, {});
     backup::SnapshotSource source(
         backup::usual_threads(),
-        std::bind_front(&backup::ArchiveDisks::read, &disks, archiver::Wish{.share_a_disk = true}));
+        std::bind_front(&backup::ArchiveDisks::read, &disks, archiver::Wish{.allows_older = allows_older}));
     backup::Restored tally;
     backup::restore(config.client, source, backup::usual_threads(), true, true, tally);
     settle_loss(admin, 1);

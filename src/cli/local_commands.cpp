@@ -26,6 +26,7 @@ struct Options {
   uint32_t groups = 1;
   uint32_t racks = 0;
   bool archive = false;
+  bool allows_older = false;
   SpecOptions shape;
   std::string node;
   std::map<std::string, std::string> relays;
@@ -55,13 +56,13 @@ std::vector<ServerSpec> arrange_servers(const Options& options) {
   return servers;
 }
 
-void bring_up_archive(ClusterDir& dir, const Config& config) {
+void bring_up_archive(ClusterDir& dir, const Options& options, const Config& config) {
   std::vector<std::string> addresses;
   for (const char* node : local::kArchivers) {
     addresses.push_back(dir.launch(node));
     await("the archivers to listen", [&] { return dir.ready(node); });
   }
-  take_over_archive(dir, config, std::move(addresses));
+  take_over_archive(dir, config, std::move(addresses), options.allows_older);
 }
 
 ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& config, const Spec& spec) {
@@ -87,7 +88,7 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
     status = admin.look();
     return is_laid_out(status) && std::ranges::all_of(status.servers, &ServerStatus::joined);
   });
-  if (options.archive) bring_up_archive(dir, config);
+  if (options.archive) bring_up_archive(dir, options, config);
   // With too few racks it is never whole, and that is no reason to fail.
   const Clock::time_point enough = Clock::now() + 3s;
   const Pending pending = confirmed(unsettled);
@@ -177,6 +178,8 @@ void add_local_commands(CLI::App& app) {
                    "Servers stay awake this long after each message (default: 0)");
   begin.add_flag("--archive", options->archive,
                  "Keep every key on disk in DIR, and bring back those that are there");
+  begin.add_flag("--allow-older", options->allows_older,
+                 "Go on with a sound copy of the archive, although a damaged one may have more");
   begin.add_option("--keepers", options->keepers, "Keepers (default: 2)")->check(from_one_to(256));
   begin.add_option("--groups", options->groups, "Coding groups to deal the servers into (default: 1)")
       ->check(from_one_to(512));

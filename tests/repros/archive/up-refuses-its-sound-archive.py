@@ -3,7 +3,8 @@
 """`tessera up --archive` brings back the synced keys, given one archiver's disk (docs/archive.md).
 
 At a power cut, the first archiver is one unsynced write ahead of the second. One byte of an earlier batch of
-the first is damaged. The second has every synced key. The control leaves the unsynced write out.
+the first is damaged. The second has every synced key. `up` cannot know that, so it must have a way to be
+told. The control leaves the unsynced write out.
 """
 
 import os
@@ -29,5 +30,8 @@ with Cluster(memory="256MiB", shards=1, archive=True) as cluster:
     for file in (cluster.dir / "archive/archiver-0").rglob("shard-*"):
         file.write_bytes(file.read_bytes().replace(b"sword", b"swore"))
     up = cluster.run("up", dir=cluster.dir, **cluster.flags)
+    assert CONTROL or (up.returncode and b"--allow-older" in up.stderr), up
+    if not CONTROL:
+        up = cluster.run("up", dir=cluster.dir, allow_older=True, **cluster.flags)
     value = cluster.run("get", "inventory:ann").stdout
 verdict(value == b"sword", f"up exited with {up.returncode}: {up.stderr.decode().strip()[-100:]}")
