@@ -6,7 +6,7 @@
 
 **Cause.** Since [`damaged-archive-end-looks-torn`](bug-damaged-archive-end-looks-torn.md), a restore suspects that the sound disk may have gone back.
 
-**Fix.** The two archivers of `up` share one disk, so it takes the sound copy if that is at most 5 s older, as it did before.
+**Fix.** `up` has that flag. A first fix took the sound copy unasked, and caused [up-takes-a-dropped-archivers-copy](bug-up-takes-a-dropped-archivers-copy.md).
 
 **Cost.** None.
 

@@ -323,14 +323,23 @@ class Keeper::Impl {
     const std::optional<uint32_t> seat = pulses_->seat();
     if (!seat && !is_blind_) return;
     const Sharing sharing{is_blind_ ? std::nullopt : seat, pulses_->fittest_seats(), groups_to_divide(spec)};
-    if (std::exchange(sharing_, sharing) == sharing && !workers_.empty() && unattended_ == 0) return;
+    if (std::exchange(sharing_, sharing) != sharing && !shared_at_) shared_at_ = env_.now();
+    if (!shared_at_ && !workers_.empty() && unattended_ == 0) return;
     const std::vector<uint32_t> owners =
         sharing.own_seat ? divide_shards(sharing.groups, sharing.seats) : std::vector<uint32_t>();
     // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
     // again.
-    std::erase_if(workers_, [&](const auto& entry) {
+    const auto is_to_end = [&](const auto& entry) {
       return !entry.second.stuck && (owners.empty() || owners[entry.first] != seat);
-    });
+    };
+    // A successor needs etcd, whose silence takes seconds to show.
+    if (shared_at_ > etcd_.read_at() && std::ranges::any_of(workers_, is_to_end) &&
+        !TESSERA_MUTANT(hand_over_without_etcd)) {
+      etcd_.read_soon();
+    } else {
+      std::erase_if(workers_, is_to_end);
+      shared_at_.reset();
+    }
     unattended_ = 0;
     for (ShardId shard{}; shard < owners.size(); ++shard) {
       if (owners[shard] == seat && !workers_.contains(shard) && !start_worker_of(shard)) ++unattended_;
@@ -386,6 +395,7 @@ class Keeper::Impl {
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;
   Sharing sharing_;
+  std::optional<Time> shared_at_;  // When that changed, until the workers that it ends have ended.
   std::unique_ptr<KeeperHost::Running> helper_;
   std::map<ShardId, Worker> workers_;
 };

@@ -27,6 +27,28 @@ void a_keepers_death_moves_only_its_own_shards(Stage& stage) {
   }
 }
 
+void a_keeper_pauses_as_etcd_falls_silent(Stage& stage) {
+  stage.put_some();
+  stage.add_keeper();
+  stage.world.run_for(10s);
+  stage.etcd.machine().pause();
+  for (KeeperProcess& keeper : stage.keepers) {
+    if (!stage.view().keeper.starts_with(keeper.machine.name)) continue;
+    keeper.machine.pause();
+    stage.world.run_for(2s);
+    keeper.machine.resume();
+  }
+  stage.world.run_for(8s);
+  ClientProcess& client = stage.client();
+  stage.home().kill();
+  for (int key = 0; key < 12; ++key) {
+    const Answer answer = stage.finish(stage.start(client, putting(fmt::format("new{}", key), "value")));
+    expect(answer.status == TESSERA_OK, "every shard fails over without etcd");
+  }
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+}
+
 // etcd has no quorum for 1.5 s, as during an election.
 void the_home_a_keeper_and_etcds_leader_go_together(Stage& stage) {
   stage.put_some();
@@ -536,6 +558,10 @@ void keepers_have_unequal_limits(Stage& stage) {
 std::vector<Story> membership_stories() {
   return {
       {"AKeepersDeathMovesOnlyItsOwnShards", a_keepers_death_moves_only_its_own_shards, {.shards = 4}, {}},
+      {"AKeeperPausesAsEtcdFallsSilent",
+       a_keeper_pauses_as_etcd_falls_silent,
+       {.shards = 2},
+       {"hand_over_without_etcd"}},
       {"TheHomeAKeeperAndEtcdsLeaderGoTogether",
        the_home_a_keeper_and_etcds_leader_go_together,
        {.shards = 2},
