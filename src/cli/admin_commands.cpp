@@ -24,6 +24,7 @@ struct Options {
   bool yes = false;
   bool for_restore = false;
   bool no_backup = false;
+  bool without_archive = false;
   Assurances assurances;
   bool switched_off = false;
   Waiting waiting;
@@ -216,6 +217,14 @@ void do_without_copies(const Options& options, Admin& admin, const ClusterStatus
   std::cout << "The shards go on without the missing servers. No key was given up.\n";
 }
 
+bool awaits_archive(const ClusterStatus& status, const Spec& spec) {
+  return !spec.archiving.archivers.empty() &&
+         std::ranges::any_of(status.shards, [&](const ShardStatus& shard) {
+           return shard.has_new_losses() ||
+                  shard.losses_accepted > std::max(shard.losses_settled, spec.refill.loss);
+         });
+}
+
 void accept_loss(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
   Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
@@ -245,6 +254,11 @@ void accept_loss(const Options& options) {
     fail(kNotApplied, "nothing was changed. Most of a group is out, and " + *voter +
                           " may only be cut off, and still be serving clients. Start those servers again, or "
                           "make sure that they have ended, and add --switched-off");
+  }
+  if (options.no_backup && !options.without_archive && awaits_archive(found, admin.spec())) {
+    fail(kNotApplied,
+         "nothing was changed. The archive may have those keys, so run this without --no-backup, and then "
+         "restore the archive with --keep-existing. To give its keys up too, add --without-archive");
   }
   admin.run([&](Operator& each) {
     return end_open_transactions(
@@ -304,6 +318,8 @@ void add_admin_commands(CLI::App& app) {
                   "Vouch that the missing servers have ended. Needed when they are most of a group");
   accept.add_flag("--no-backup", options->no_backup,
                   "No restore will follow, so make those keys absent at once");
+  accept.add_flag("--without-archive", options->without_archive, "Give up the archived ones too")
+      ->needs("--no-backup");
   options->waiting.add_options(accept);
 
   CLI::App& recover = add("recover-etcd", "Refill an empty or outdated etcd from the servers", recover_etcd);

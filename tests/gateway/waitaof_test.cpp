@@ -64,8 +64,9 @@ TEST_F(GatewayOnCluster, ConfirmsNothingAfterALossUntilEachArchivedWriteHasBeenR
   cluster.kill("archiver-0");
   for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
   for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
-  ASSERT_TRUE(support::eventually(
-      [&] { return cluster.tessera({"accept-loss", "--yes", "--no-backup"}).code == 0; }));
+  ASSERT_TRUE(support::eventually([&] {
+    return cluster.tessera({"accept-loss", "--yes", "--no-backup", "--without-archive"}).code == 0;
+  }));
   cluster.start("archiver-0");
 
   for (const char* purchase : purchases) {
@@ -99,8 +100,9 @@ TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
   cluster.kill("archiver-0");
   for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
   for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
-  ASSERT_TRUE(support::eventually(
-      [&] { return cluster.tessera({"accept-loss", "--yes", "--no-backup"}).code == 0; }));
+  ASSERT_TRUE(support::eventually([&] {
+    return cluster.tessera({"accept-loss", "--yes", "--no-backup", "--without-archive"}).code == 0;
+  }));
   cluster.start("archiver-0");
   const auto is_confirmed = [](RawClient& redis) {
     std::string reply;
