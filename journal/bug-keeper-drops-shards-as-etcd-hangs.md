@@ -10,6 +10,8 @@
 
 **Cost.** The two keepers' workers overlap for one call to etcd. If etcd falls silent between that reading and the successor's claim, the shard still waits for etcd.
 
+**Tried.** Keeping a worker whose shard had fallen back meanwhile failed `OneKeepersLinkToEtcdIsSlow`, because it is slow to learn that it was deposed.
+
 **Not done.** Keeping a worker until it is deposed would close that gap, but a worker claims its shard again after a failed commit, so the two would fight.
 
 **Tests.** The story `AKeeperPausesAsEtcdFallsSilent`, which fails with the mutant `hand_over_without_etcd`, and the script in both its forms.

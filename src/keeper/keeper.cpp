@@ -113,6 +113,7 @@ class Keeper::Impl {
     Lasting blocked;
     Duration cpu_time{0};
     bool stuck = false;
+    Time relieved_at = Time::max();  // When its shard first fell to another keeper.
     std::unique_ptr<KeeperHost::Running> running;
   };
 
@@ -323,23 +324,24 @@ class Keeper::Impl {
     const std::optional<uint32_t> seat = pulses_->seat();
     if (!seat && !is_blind_) return;
     const Sharing sharing{is_blind_ ? std::nullopt : seat, pulses_->fittest_seats(), groups_to_divide(spec)};
-    if (std::exchange(sharing_, sharing) != sharing && !shared_at_) shared_at_ = env_.now();
-    if (!shared_at_ && !workers_.empty() && unattended_ == 0) return;
+    const auto is_relieved = [](const auto& entry) { return entry.second.relieved_at != Time::max(); };
+    if (std::exchange(sharing_, sharing) == sharing && !workers_.empty() && unattended_ == 0 &&
+        std::ranges::none_of(workers_, is_relieved))
+      return;
     const std::vector<uint32_t> owners =
         sharing.own_seat ? divide_shards(sharing.groups, sharing.seats) : std::vector<uint32_t>();
     // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
     // again.
-    const auto is_to_end = [&](const auto& entry) {
-      return !entry.second.stuck && (owners.empty() || owners[entry.first] != seat);
-    };
-    // A successor needs etcd, whose silence takes seconds to show.
-    if (shared_at_ > etcd_.read_at() && std::ranges::any_of(workers_, is_to_end) &&
-        !TESSERA_MUTANT(hand_over_without_etcd)) {
-      etcd_.read_soon();
-    } else {
-      std::erase_if(workers_, is_to_end);
-      shared_at_.reset();
+    for (auto& [shard, worker] : workers_) {
+      if (!worker.stuck && (owners.empty() || owners[shard] != seat))
+        worker.relieved_at = std::min(worker.relieved_at, env_.now());
+      if (!worker.stuck && worker.relieved_at != Time::max()) etcd_.read_soon();
     }
+    // A successor needs etcd, whose silence takes seconds to show.
+    const Time had_etcd_at = TESSERA_MUTANT(hand_over_without_etcd) ? env_.now() : etcd_.read_at();
+    std::erase_if(workers_, [&](const auto& entry) {
+      return !entry.second.stuck && entry.second.relieved_at <= had_etcd_at;
+    });
     unattended_ = 0;
     for (ShardId shard{}; shard < owners.size(); ++shard) {
       if (owners[shard] == seat && !workers_.contains(shard) && !start_worker_of(shard)) ++unattended_;
@@ -395,7 +397,6 @@ class Keeper::Impl {
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;
   Sharing sharing_;
-  std::optional<Time> shared_at_;  // When that changed, until the workers that it ends have ended.
   std::unique_ptr<KeeperHost::Running> helper_;
   std::map<ShardId, Worker> workers_;
 };
