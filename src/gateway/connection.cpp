@@ -179,6 +179,7 @@ void Connection::pump() {
   window_.retire(out_);
   look_for_short_pause();
   start_commands();
+  if (end_of_input_) on_abandoned();  // It refuses nothing, so it need not wait for the guard's judgement.
   control_shedding();
   if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
     const bool was_full = output_full();

@@ -166,11 +166,11 @@ TEST(Outcomes, AReadAfterARefusedResendWaitsForTheFirstSending) {
 // A client times out on a command that the library has not been given yet, or only in part.
 class Abandoned : public testing::Test {
  protected:
-  void abandon(const std::string& commands) {
+  void abandon(const std::string& commands, Duration timeout = 1s) {
     {
       const RawClient first = gateway.connect();
       first.send(commands);
-      std::this_thread::sleep_for(1s);
+      std::this_thread::sleep_for(timeout);
     }
     // Each has a thread of its own.
     std::array others{gateway.connect(), gateway.connect()};
@@ -192,6 +192,11 @@ class Abandoned : public testing::Test {
 
 TEST_F(Abandoned, AnMsetThatIsWeighingItsKeysUndoesNoLaterWrite) {
   abandon("MSET a 1 held:b 1\r\n");
+  expect_a_later_write_to_stay("a");
+}
+
+TEST_F(Abandoned, TheMsetOfAClientThatLeavesSoonUndoesNoLaterWrite) {
+  abandon("MSET a 1 held:b 1\r\n", 20ms);
   expect_a_later_write_to_stay("a");
 }
 

@@ -121,12 +121,15 @@ TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
   EXPECT_THAT(pays("INCRBY gems 100"), testing::StartsWith("-ERR not applied"));
   EXPECT_EQ(pays("GET gems"), "$-1\r\n");
   EXPECT_FALSE(is_confirmed(pays));
-  EXPECT_EQ(buy(buys, "ann", "shield", false), bought);
+  EXPECT_THAT(buy(buys, "ann", "shield", false), testing::StartsWith("-ERR not applied"));
   EXPECT_FALSE(is_confirmed(buys));
   EXPECT_EQ(buy(is_aborted, "bo", "sword", true), "*-1\r\n");
   EXPECT_FALSE(is_confirmed(is_aborted));
-  EXPECT_EQ(buy(repeats, "cy", "sword", false), bought);
-  EXPECT_TRUE(is_confirmed(repeats));
+  EXPECT_THAT(buy(repeats, "cy", "sword", false), testing::StartsWith("-ERR not applied"));
+  EXPECT_FALSE(is_confirmed(repeats));
+  RawClient fresh = connect();
+  EXPECT_EQ(buy(fresh, "cy", "sword", false), bought);
+  EXPECT_TRUE(is_confirmed(fresh));
 }
 
 }  // namespace

@@ -9,8 +9,7 @@ constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
 constexpr const char* kNoRepeat =
     "ERR not applied: a loss may have undone the same command, and without ONCE no repeat can be confirmed "
-    "on this "
-    "connection; open a new one";
+    "on this connection; open a new one";
 
 }  // namespace
 
@@ -143,7 +142,10 @@ void Batch::release_cell() {
 // request id, or else by the same commands.
 Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
   auto write = Unsynced::Write::of(key(), request_id_, loss_mark);
-  if (op_ == TESSERA_UPDATE && request_id_.empty()) {
+  if (watched_ && request_id_.empty()) {
+    write.name_by("watch");  // Its words depend on the value that its client has read.
+    write.accumulates = true;
+  } else if (op_ == TESSERA_UPDATE && request_id_.empty()) {
     for (const auto& [command, args] : calls_) {
       write.name_by(command->name);
       for (size_t i = 0; i < args.size(); ++i) write.name_by(args[i]);

@@ -38,9 +38,8 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   const tessera_request& last = request.step_count > 0 ? request.steps[request.step_count - 1] : request;
   if (last.op == TESSERA_PUT || last.op == TESSERA_DELETE || last.op == TESSERA_UPDATE)
     last_written_ = view_of(last.key);
-  const UnsettledKeys::Turn turn = holds_keys() ? holds_.front().second : UnsettledKeys::kLast;
   const tessera_status status =
-      touches(request, shared_.unsettled, turn) ? TESSERA_BUSY : backend_.submit(request, waiter);
+      touches(request, shared_.unsettled, turn_) ? TESSERA_BUSY : backend_.submit(request, waiter);
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
     return status;
@@ -65,13 +64,20 @@ void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (slow || is_temporary(result.status)) shed();
 }
 
-void Channel::hold_key(Bytes key) {
-  const UnsettledKeys::Turn turn = holds_keys() ? holds_.front().second : shared_.unsettled.next_turn();
-  shared_.unsettled.add(holds_.emplace_back(UnsettledKeys::hold_of(key, turn)));
+UnsettledKeys::Hold Channel::hold(Bytes key) {
+  if (held_++ == 0) turn_ = shared_.unsettled.next_turn();
+  const UnsettledKeys::Hold hold = UnsettledKeys::hold_of(key, turn_);
+  shared_.unsettled.add(hold);
+  return hold;
+}
+
+void Channel::release(UnsettledKeys::Hold hold) {
+  shared_.unsettled.remove(hold);
+  if (--held_ == 0) turn_ = UnsettledKeys::kLast;
 }
 
 void Channel::release_keys() {
-  for (const UnsettledKeys::Hold& hold : std::exchange(holds_, {})) shared_.unsettled.remove(hold);
+  for (const UnsettledKeys::Hold& hold : std::exchange(holds_, {})) release(hold);
 }
 
 Task<tessera_result> Channel::ask(tessera_request request) {

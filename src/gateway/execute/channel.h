@@ -24,8 +24,11 @@ class Channel {
   void observe(const tessera_result& result, Time submitted_at);
   // To be told of each key of a write that has ended as unknown, before its client is.
   void observe_unknown(Bytes key) { backend_.settle(key, shared_.unsettled); }
-  // Keeps other connections' commands off a key that this one's command may yet write.
-  void hold_key(Bytes key);
+  // Keeps other connections' commands off a key that this one may yet write.
+  UnsettledKeys::Hold hold(Bytes key);
+  void release(UnsettledKeys::Hold hold);
+  // The same for the keys of the command that runs alone.
+  void hold_key(Bytes key) { holds_.push_back(hold(key)); }
   void release_keys();
   bool holds_keys() const { return !holds_.empty(); }
   size_t held_bytes() const { return holds_.size() * kBytesOfAHold; }
@@ -58,6 +61,8 @@ class Channel {
   std::optional<Time> busy_since_;
   bool shedding_ = false;
   std::vector<UnsettledKeys::Hold> holds_;
+  size_t held_ = 0;  // Those, and the ones that callers keep.
+  UnsettledKeys::Turn turn_ = UnsettledKeys::kLast;
   std::string last_written_;
   tessera_result refusal_{};
 };

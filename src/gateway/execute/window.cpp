@@ -130,8 +130,8 @@ bool Window::read_again(Operation& operation) {
 
 void Window::doubt_writes() {
   for (const std::unique_ptr<Operation>& operation : queue_) {
-    if (!operation->done && operation->batch.is_guarded() && !std::exchange(operation->holds_key, true))
-      session_.shared.unsettled.add(UnsettledKeys::hold_of(operation->batch.key()));
+    if (!operation->done && operation->batch.writes() && !operation->hold)
+      operation->hold = session_.channel.hold(operation->batch.key());
   }
 }
 
@@ -145,8 +145,7 @@ void Window::note_running(Operation& operation) {
 
 void Window::finish(Operation& operation, const tessera_result& result) {
   if (order_->on_result(operation, result)) operation.batch.finish(result);
-  if (std::exchange(operation.holds_key, false))
-    session_.shared.unsettled.remove(UnsettledKeys::hold_of(operation.batch.key()));
+  if (const auto hold = std::exchange(operation.hold, {})) session_.channel.release(*hold);
   operation.done = true;
   --running_;
   const size_t reply_bytes = operation.batch.replies().size();

@@ -27,7 +27,7 @@ struct Operation final : Waiter {
   bool done = false;
   bool put_off = false;  // A read whose answer had no room. It is asked again when its turn has come.
   bool fetches = false;
-  bool holds_key = false;
+  std::optional<UnsettledKeys::Hold> hold;
   size_t reply_bytes = 0;
 
   // For RedisOrder.

@@ -1,0 +1,13 @@
+# `hasty-clients-mset-undoes-a-later-write`
+
+**Found by** an independent test of the fix of [resent-mset-undoes-a-later-write](bug-resent-mset-undoes-a-later-write.md).
+
+**How it showed.** That bug remained for clients with a timeout of 80 ms, and for writes with `ONCE` or `NO-RESEND`.
+
+**Cause.** Keys were held only when the guard judged that a client had timed out, and only for the writes that it guards.
+
+**Fix.** Every write in flight holds its keys once its connection's input has ended. That connection's own commands pass its holds, so a client that only closes its sending side is not slowed.
+
+**Cost.** Others' commands on those keys wait for them.
+
+**Tests.** The script, which failed before the fix, and `Abandoned.TheMsetOfAClientThatLeavesSoonUndoesNoLaterWrite`.
