@@ -6,7 +6,9 @@
 
 **Cause.** Keys were held only when the guard judged that a client had timed out, and only for the writes that it guards.
 
-**Fix.** Every write in flight holds its keys once its connection's input has ended. That connection's own commands pass its holds, so a client that only closes its sending side is not slowed.
+**Fix.** Every write that is in flight, or next to start, holds its keys once its connection's input has ended. That connection's own commands pass its holds, so a client that only closes its sending side is not slowed.
+
+**Tried.** Holding only the keys of writes that had begun still lost 48 of 198 saves, because the resends themselves waited behind the first sending.
 
 **Cost.** Others' commands on those keys wait for them.
 

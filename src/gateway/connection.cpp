@@ -97,9 +97,12 @@ void Connection::on_abandoned() {
   // The client may go on elsewhere, and the library orders only what it has been given.
   if (session_.channel.holds_keys()) return;
   if (session_.executing) session_.channel.hold_key(*session_.executing);
-  if (!window_.in_mid_command() || !resolved_->has(Command::kWrites)) return;
+  if (!is_next_ || resolved_ == nullptr || !resolved_->has(Command::kWrites)) return;
   const Args args = Envelope(parser_.args(in_.bytes())).words.from(1);
-  for (size_t i = 0; i < args.size(); i += resolved_->stride(args)) session_.channel.hold_key(args[i]);
+  if (is_queued(*resolved_) || !resolved_->key_of(args)) return;
+  const size_t stride = resolved_->stride(args);
+  for (size_t i = 0; i < args.size(); i += stride)
+    session_.channel.hold_key(*resolved_->key_of(args.from(i, stride)));
 }
 
 void Connection::release_keys() {
@@ -261,7 +264,7 @@ void Connection::end_sending() {
 
 void Connection::start_commands() {
   uint64_t started = 0;
-  starved_ = false;
+  starved_ = is_next_ = false;
   while (!session_.quitting || window_.in_mid_command()) {
     const bool begun = window_.in_mid_command();
     const bool sheds = !begun && shedding();
@@ -280,8 +283,11 @@ void Connection::start_commands() {
     guard_.note_command();
     if (!begun && in_.size() == step.bytes && awaits_pause()) break;
     const bool refusing = sheds || (guarded && is_up_to_the_guard(envelope_of(step)));
-    if (!(refusing ? shed(step) : !blocked && take(step))) break;
-    if (begun) release_keys();
+    if (!(refusing ? shed(step) : !blocked && take(step))) {
+      is_next_ = !refusing && !blocked;
+      break;
+    }
+    release_keys();
     guard_.note_next();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     in_.drop(step.bytes);
@@ -289,6 +295,7 @@ void Connection::start_commands() {
     parser_.next();
     resolved_ = nullptr;
   }
+  if (!is_next_) release_keys();
   if (started == 0) return;
   session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
   stuck_since_.reset();

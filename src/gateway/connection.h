@@ -93,7 +93,8 @@ class Connection final : StreamEvents, Guarded {
   std::optional<ClientSocket> socket_;  // Nothing once it is broken.
   Guard guard_;
 
-  bool starved_ = true;      // Every whole command that has been received has started.
+  bool starved_ = true;   // Every whole command that has been received has started.
+  bool is_next_ = false;  // The first one that has not, or only in part, waits for nothing from its client.
   bool input_full_ = false;  // There was no memory to read more.
   bool socket_drained_ = true;
   bool socket_full_ = false;

@@ -200,6 +200,17 @@ TEST_F(Abandoned, TheMsetOfAClientThatLeavesSoonUndoesNoLaterWrite) {
   expect_a_later_write_to_stay("a");
 }
 
+TEST_F(Abandoned, WritesThatHaveNotBegunGoBeforeLaterReads) {
+  for (const std::string value : {"1", "2", "3", "4"}) abandon("SET stuck:a " + value + "\r\n", 20ms);
+  RawClient reader = gateway.connect();
+  reader.send("GET stuck:a\r\n");
+  std::this_thread::sleep_for(100ms);
+  gateway.connect()("SET release 1");
+  const std::string seen = reader.reply();
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 1; }));
+  EXPECT_EQ(reader("GET stuck:a"), seen);
+}
+
 TEST_F(Abandoned, AnMsetThatGoesKeyByKeyUndoesNoLaterWrite) {
   std::string command = "MSET";
   for (int i = 0; i < 300; ++i) command += (i == 0 ? " held:" : " b") + std::to_string(i) + " 1";
