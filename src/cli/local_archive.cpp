@@ -60,8 +60,8 @@ bool has_archive(const local::ClusterDir& dir) {
          !whole_folders_of(dir.archive_path() / kNext).empty();
 }
 
-void take_over_archive(const local::ClusterDir& dir, const Config& config,
-                       std::vector<std::string> archivers, bool allows_older) {
+void take_over_archive(const local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
+                       bool allows_older) {
   Admin admin(config);
   const fs::path root = dir.archive_path();
   settle_on_one_archive(root);

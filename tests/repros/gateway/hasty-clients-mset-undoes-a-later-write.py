@@ -2,9 +2,9 @@
 """A save that redis-py has sent again does not undo what its client stores next, whatever its timeout.
 
 The home stalls until it fails over. Each game saves two keys with MSET, which times out after 80 ms and is
-sent again until it ends OK, and then stores a purchase in one of them. The gateway holds a command's keys only
-if its client has left after 100 ms or more. So an earlier sending commits last, and removes the purchase,
-although the game has seen no error. In the control the timeout is 250 ms.
+sent again until it ends OK, and then stores a purchase in one of them. The gateway holds a command's keys
+only if its client has left after 100 ms or more. So an earlier sending commits last, and removes the
+purchase, although the game has seen no error. In the control the timeout is 250 ms.
 """
 
 import os
@@ -28,7 +28,10 @@ TIMEOUT = 0.25 if CONTROL else 0.08
 def play(player):
     """Returns what each inventory holds in the end, of those whose saves were sent again."""
     game = redis.from_url(
-        f"redis://127.0.0.1:{port}", socket_timeout=TIMEOUT, retry_on_timeout=True, retry=Retry(NoBackoff(), 99)
+        f"redis://127.0.0.1:{port}",
+        socket_timeout=TIMEOUT,
+        retry_on_timeout=True,
+        retry=Retry(NoBackoff(), 99),
     )
     resent, turn = [], 0
     while not done.wait(0.05):
