@@ -210,6 +210,9 @@ Task<> erase(std::string key, Session& session, Erased& erased) {
 }
 
 Task<> erase_all(Session& session, Reply& reply) {
+  // An earlier flush may be its first sending, which must not go on to delete what its client stores next.
+  const std::string all_keys(TESSERA_MAX_KEY_BYTES + 1, '*');
+  const UnsettledKeys::Hold hold = session.channel.hold(all_keys);
   Walk walk(session, {}, Walk::Use::kWrites);
   Erased erased;
   while (erased.error.empty() && co_await walk.next()) {
@@ -219,6 +222,9 @@ Task<> erase_all(Session& session, Reply& reply) {
     }
     co_await deletes.join();
   }
+  while (session.shared.unsettled.is_held_before(all_keys, hold.second))
+    co_await sleep_for(session.channel.env(), Channel::kRetryAfter);
+  session.channel.release(hold);
   const std::string& error = erased.error.empty() ? walk.error() : erased.error;
   if (error.empty()) {
     if (erased.loss_mark != UINT64_MAX) session.unsynced.add({.loss_mark = erased.loss_mark});
