@@ -36,7 +36,7 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   round.read(link, kProgressAt, mutable_bytes_of(progress));
   round.read(link, Directory::signs(ShardId{0}), mutable_bytes_in(signs));
   const bool answered = co_await round;
-  if (answered && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
+  if (answered && sent.order > self->answered_.order && self->is_current(corrected(progress))) {
     const Moment counts_as_of = self->of_voter_ ? self->judge(reading, held, sent) : sent;
     self->answered_ = sent;
     if (counts_as_of.order != 0) {
@@ -47,6 +47,13 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   }
   if (self->asking_.order == sent.order) self->asking_ = {};
   self->cluster_.polled().notify();
+}
+
+bool EpochPoll::is_current(ProgressWord progress) {
+  if (progress.life != life_) return false;
+  if (!passes_word_check(as_word(progress)) || TESSERA_MUTANT(polls_forget_counts)) return true;
+  count_ = std::max<uint64_t>(count_, progress.count);
+  return progress.count == count_;
 }
 
 Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent) {

@@ -39,12 +39,15 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
 
  private:
   static Task<> read(std::shared_ptr<EpochPoll> self, Duration patience);
+  // Not if the server has gone back, which this client may know while the stamp is still new.
+  bool is_current(ProgressWord progress);
   // Returns as of when the answer to the READ that was sent at `sent` counts, if at all.
   Moment judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent);
 
   Cluster& cluster_;
   std::shared_ptr<Peer> peer_;
   uint64_t life_;
+  uint64_t count_ = 0;  // The highest progress that the server has shown.
   Moment sent_;
   Moment stamped_;
   Moment watched_since_;

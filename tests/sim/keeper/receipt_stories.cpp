@@ -117,7 +117,7 @@ void a_home_and_its_keeper_go_back_and_stay_alone(Stage& stage) {
   go_back_into_the_last_fold_with_the_keeper(stage, 200s);
 }
 
-// ---- Restores that nothing notices ----
+// ---- Restores at the limits of what can be noticed ----
 
 std::vector<std::string> snapshots_of_all(Stage& stage) {
   std::vector<std::string> snapshots;
@@ -140,6 +140,26 @@ void all_go_back_at_once(Stage& stage) {
   stage.put(writer, "gold", "new");
   put_back(stage, snapshots);
   expect_no_old_value(stage);
+}
+
+// The stamps of the snapshot are still new, but the reader's last poll has shown higher counts.
+void all_go_back_at_once_under_a_client_that_saw_more(Stage& stage) {
+  ClientProcess& writer = until_snapshot(stage);
+  ClientProcess& reader = stage.client();
+  stage.get(reader, "gold");
+  stage.world.run_for(700ms);
+  const std::vector<std::string> snapshots = snapshots_of_all(stage);
+  stage.put(writer, "gold", "new");
+  stage.world.run_for(450ms);
+  for (int i = 0; i < 2; ++i) stage.get(reader, "gold");
+  stage.keeper().machine.pause();
+  put_back(stage, snapshots);
+  const Answer answer = stage.finish(stage.start(reader, {.key = "gold", .timeout = 500ms}));
+  expect(answer.status == TESSERA_UNAVAILABLE, "the reader waits");
+  stage.keeper().machine.resume();
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
 }
 
 void all_go_back_to_after_the_last_count(Stage& stage) {
@@ -277,6 +297,10 @@ std::vector<Story> receipt_stories() {
        {},
        {},
        "no get gives the old value"},  // snapshot-restored-at-once
+      {"AllServersGoBackAtOnceUnderAClientThatSawMore",
+       all_go_back_at_once_under_a_client_that_saw_more,
+       {},
+       {"polls_forget_counts"}},
       {"AllServersGoBackToAfterTheLastCount",
        all_go_back_to_after_the_last_count,
        {},
