@@ -11,4 +11,6 @@ This is **open**.
 **What was tried.** A client waited, as it opened, until it had seen a stamp rise. That adds up to 500 ms to each open, and so to each command. It also refuses a client that opens just after the last keeper has stopped, and 8 of 153 sampled stories failed.
 By reasoning, it does not help a client that goes back together with its machine. It was not kept. A keeper that stamps at a client's request would avoid the wait, but not the refusal.
 
+No fix can do without a wait for a keeper, because the client reads just what one would have read that opened at the instant of the snapshot. So this can be fixed, at that price. A beat that rides on the keepers' probes could cut the wait to 160 ms, and has not been tried.
+
 **Tests.** The script, which is expected to fail.
