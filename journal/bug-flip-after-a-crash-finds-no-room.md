@@ -9,7 +9,7 @@
 **Fix.** For damage to one byte or two bits, the scrub works out the word that the slot was, has its record confirm that, and swaps it back. Nobody changes a slot that fails its check, so it is as if the slot had stood still.
 The stored version depends on the claims too, so the record confirms those as well. A move of the record may have passed the slot by, and the new address is then taken from the checkpoint.
 
-**What is left.** Wider damage still needs the failover, because only a sealed log can say what the slot was. In such a cluster it waits for a server, as the next crash would.
+**What is left.** Wider damage needs a replay, because only a sealed log can say what the slot was. That [no longer waits for room](bug-wide-damage-waits-for-room.md).
 
 **Cost.** None. A flipped bit no longer pauses its shard or leaves it less than whole.
 

@@ -10,4 +10,7 @@ This is **open**.
 
 **Why it is not fixed.** Answering "absent" would be wrong for the key that was lost, and an insert would put that key into two slots if the servers came back. More bits would make it rarer and never impossible, and the slot has none to spare.
 
+No fix can remove it. The servers that are left have fewer bytes than the lost keys had, so two different sets of keys can leave the same bytes behind. A key that is in only one of them must answer "lost" after both.
+The deed beside a slot has more bits of the hash, but it can only confirm a key: a slot may have no deed, or that of an earlier version.
+
 **Tests.** The script, which is expected to fail.

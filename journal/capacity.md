@@ -68,7 +68,7 @@ The script `upgrade-of-an-overfull-cluster` upgrades the worst of these shapes w
 
 - **The code is no shorter.** These files had 1,266 lines, and have about 1,370. `Room` shrank by a quarter and lost its recursion and its five special figures, but the berths, the placement of all shards together and the raising of homes are new.
   `FailoverRoom` stays, because after a loss status must still say whether the next would find room, and the count above is too pessimistic for that.
-- **Without etcd homes cannot spread.** A shard that fills then makes its writers wait, and does not refuse them.
+- **Without etcd homes could not spread,** which [stopped puts](bug-etcd-outage-fills-a-shard.md).
 - **Keepers of 0.3 keep room by the old rule,** so the count does not hold while both kinds run.
 - **Shards were taken to be of one size,** which [placed keys broke](bug-placed-keys-leave-no-room-to-fail-over.md).
 

@@ -1,6 +1,7 @@
 // What a shard's keeper says about its work. It is kept on the shard's home, so status needs no etcd.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "format/checked_word.h"
@@ -52,7 +53,8 @@ struct Report {
   uint64_t archive_lacking = 0;  // The other archivers.
   uint64_t archive_lag_seconds = 0;
 
-  Footprint footprint;
+  Footprint footprint;  // The standbys have this too.
 };
+static_assert(offsetof(Report, footprint) + sizeof(Footprint) == sizeof(Report), "it is written apart");
 
 }  // namespace tessera

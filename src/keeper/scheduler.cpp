@@ -136,10 +136,15 @@ Task<bool> Scheduler::prepare() {
 Task<> Scheduler::take_stock() {
   const Time now = owner_.env().now();
   owner_.renew_words();
+  for (const Copy& standby : owner_.standbys()) {
+    if (!TESSERA_MUTANT(footprint_only_at_home)) budget_.leave_footprint(standby);
+  }
   co_await extents_.refresh();
   next_stock_ = now + kStockInterval;
   if (std::exchange(stock_revision_, owner_.view().revision) != owner_.view().revision) unsettled_at_ = now;
+  site_of_a_lone_copy_ = extents_.site_of_a_lone_copy();
   budget_.plan();
+  budget_.assume_homes(spreader_.homes_without_etcd());
   // Planning weighs every block against every server, and in a settled shard it finds nothing.
   if (now < unsettled_at_ + kSettles || extents_.crowds_copies() || now >= planned_at_ + kSettles) {
     rebuilder_.plan();
@@ -387,7 +392,10 @@ void Scheduler::write_report() {
   report.scrubs_done = view.scrubs_done;
   report.full = owner_.full() ? 1 : 0;
   report.written_at_ms = polled_at_ms_;
-  owner_.link(owner_.home()).write(owner_.directory().report(owner_.shard()), bytes_of(report));
+  owner_.link(owner_.home())
+      .write(owner_.directory().report(owner_.shard()),
+             bytes_of(report).substr(0, offsetof(Report, footprint)));
+  budget_.leave_footprint(owner_.home());
 }
 
 // At once, so that it arrives ahead of the view that calls for the move.

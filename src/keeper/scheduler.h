@@ -34,6 +34,10 @@ class Scheduler {
 
   // Whether a standby should replace the home, whose index needs a replay.
   bool wants_new_home() const { return replace_home_ == owner_.home().salt; }
+  // See Spreader::homes_without_etcd().
+  uint32_t assumed_homes() const { return budget_.assumed_homes(); }
+  // See Extents::site_of_a_lone_copy().
+  std::optional<uint32_t> site_of_a_lone_copy() const { return site_of_a_lone_copy_; }
   // Makes status count the shard's copies among what is yet to move, or no longer.
   void report_waiting_move(bool waiting);
   // Whether a member has a copy or a block of the shard, or that is not known yet.
@@ -123,6 +127,7 @@ class Scheduler {
   uint64_t awaited_at_bytes_ = 0;
   Time awaits_room_until_;
   bool cleaning_frees_nothing_ = false;  // Although the shard is overdrawn.
+  std::optional<uint32_t> site_of_a_lone_copy_;
   uint64_t replace_home_ = 0;
   uint64_t swept_revision_ = 0;
   uint64_t stock_revision_ = 0;

@@ -178,10 +178,11 @@ class Worker final : public KeeperHost::Running {
                          next.spec.servers.size() != view.spec.servers.size() ||
                          next.stranded != view.stranded;
     std::vector<Lapse> lapses = find_lapses(owner_, next);
-    auto change =
-        plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home(),
-                    !lapses.empty(), std::bind_front(&Extents::has_room_for_a_copy, &scheduler_->extents()));
-    if (lacks_etcd && change && (keeps_copies ? !change->forced : change->can_wait)) change.reset();
+    // Nobody can permit a move then, and writes would stop without it.
+    const bool spreads = lacks_etcd && scheduler_->assumed_homes() > homes_for(next);
+    auto change = plan_copies(next, !lapses.empty());
+    if (lacks_etcd && change && (keeps_copies ? !change->forced : change->can_wait && !spreads))
+      change.reset();
     if (keeps_copies && change) change->wanted = 0;
     // Inserts may be waiting for it, so it goes before a move that can wait.
     Resizer& resizer = scheduler_->resizer();
@@ -197,7 +198,7 @@ class Worker final : public KeeperHost::Running {
     // No rehash could begin until the move's new standby was complete.
     const bool yields = feasible && change->can_wait && resizer.is_urgent();
     // The wait for a permit goes on through the shard's own rehashes.
-    const bool moves = feasible && change->can_wait;
+    const bool moves = feasible && change->can_wait && !spreads;
     const bool waits = (awaits_permit(next, moves || puts_off_a_move) && moves) || yields;
     scheduler_->report_waiting_move(waits || puts_off_a_move);
     if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
@@ -249,6 +250,24 @@ class Worker final : public KeeperHost::Running {
                   .can_wait = !resizes_log,
                   .log_sizer = resizes_log ? &scheduler_->log_sizer() : nullptr,
                   .splitter = resizes_log ? nullptr : &scheduler_->splitter()};
+  }
+
+  std::optional<Change> plan_copies(const View& next, bool has_lapsed) {
+    const auto has_room = std::bind_front(&Extents::has_room_for_a_copy, &scheduler_->extents());
+    const bool new_home = !next.copies.empty() && scheduler_->wants_new_home();
+    const uint32_t homes = std::max(homes_for(next), scheduler_->assumed_homes());
+    auto change = plan_change(next, homes, new_home, has_lapsed, has_room);
+    if (next.stranded || (change && change->forced)) return change;
+    if (change && new_home && change->home->salt != owner_.home().salt && !owner_.damaged_slots().empty() &&
+        std::cmp_less(std::ranges::count_if(change->replicas, has_room), change->wanted)) {
+      return Change{.home = next.copies.front(),
+                    .standbys = {next.copies.begin() + 1, next.copies.end()},
+                    .mends_home = true};
+    }
+    const auto site = scheduler_->site_of_a_lone_copy();
+    auto makes_way = site ? plan_to_make_way(next, *site, has_room) : std::nullopt;
+    // Any other move could take the room again.
+    return makes_way || (site && change && change->can_wait && change->wanted > 0) ? makes_way : change;
   }
 
   // A failover that could find no room must not begin. Its fence would stop gets too, and at every try.

@@ -65,8 +65,11 @@ RegionOffset place_of_stamp(const char* region) {
 
 void ServerProcess::go_back(const std::string& snapshot) {
   machine.world.trace(Detail::kEvents, "{} goes back to a snapshot", machine.name);
-  undone_lives_[load<ProgressWord>(&region()[kProgressAt]).life] =
-      load<StampWord>(&snapshot[place_of_stamp(snapshot.data())]).lapses;
+  // An empty server that no keeper has met loses nothing, and may yet join in this life.
+  if (bytes_in(region()) != snapshot) {
+    undone_lives_[load<ProgressWord>(&region()[kProgressAt]).life] =
+        load<StampWord>(&snapshot[place_of_stamp(snapshot.data())]).lapses;
+  }
   machine.network.reset_connections(machine);
   start_host();  // What is on its way over those connections must not be applied either.
   snapshot.copy(region().data(), snapshot.size());

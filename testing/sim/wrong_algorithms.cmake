@@ -110,3 +110,11 @@ mutate(keeper/failover/election.cpp [[// Every later epoch began with a fence]] 
 # A server that turns up at another address takes the rack of that address.
 mutate(keeper/failover/held_servers.cpp [[member.address = found->first;]] [[
   if (TESSERA_MUTANT(rack_by_address)) member.rack = next.spec.find(found->first)->rack;]])
+
+# ---- Room ----
+
+# Servers keep only the berths that the copies would take after one loss, if they were spread evenly. This one is
+# not listed among the mutants: a story turns it on for a while, to fill a group as release 0.3 did.
+mutate(keeper/space/berths.cpp [[const auto most_racks =]] [[
+  if (hooks.mutant == "berths_for_an_even_share")
+    return divide_up(shards * (m + 1), std::max(beside_largest(0) - 1, 1));]])

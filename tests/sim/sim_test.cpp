@@ -46,6 +46,7 @@ std::vector<Story> stories() {
   std::ranges::move(protection_stories(), std::back_inserter(all));
   std::ranges::move(rebuild_stories(), std::back_inserter(all));
   std::ranges::move(room_stories(), std::back_inserter(all));
+  std::ranges::move(shortage_stories(), std::back_inserter(all));
   std::ranges::move(scheduler_stories(), std::back_inserter(all));
   std::ranges::move(expiry_stories(), std::back_inserter(all));
   std::ranges::move(crew_stories(), std::back_inserter(all));

@@ -66,6 +66,8 @@ std::vector<Story> pause_stories();
 std::vector<Story> protection_stories();
 // Clusters that are full, or short of servers.
 std::vector<Story> room_stories();
+// Room that an upgrade, a split or a fault has made scarce, or only seem so.
+std::vector<Story> shortage_stories();
 // A keeper's jobs that run side by side.
 std::vector<Story> scheduler_stories();
 // Keepers that delete expired keys.

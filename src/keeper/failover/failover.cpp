@@ -87,9 +87,10 @@ class Failover {
   // A retired copy that becomes the home brings only its index. Its log and its tables are out of date.
   bool revives() const { return !is_among(fenced_.copies, home()); }
   const Copy& log_holder() const { return revives() ? change_.standbys.front() : home(); }
+  bool replays_in_place() const { return follows_a_lapse() || change_.mends_home; }
   bool replays() const {
     return fenced_.must_replay || home().salt != fenced_.copies.front().salt ||
-           (!change_.lapses.empty() && !TESSERA_MUTANT(no_replay_after_lapse));
+           (replays_in_place() && !TESSERA_MUTANT(no_replay_after_lapse));
   }
   // A home that has not seen the fence answers gets for as long as a client's lease lasts.
   bool old_home_may_serve() const {
@@ -143,7 +144,7 @@ class Failover {
 
   // See View::read_from. The commit clears it if a copy is down.
   std::vector<Copy> home_for_gets(const View& view) const {
-    if (view.level() == kOldestLevel || follows_a_lapse()) return {};
+    if (view.level() == kOldestLevel || replays_in_place()) return {};
     // A retired copy would miss what gets do to the expiry horizon.
     if (view.active) return view.retired.empty() ? std::vector{view.copies.front()} : std::vector<Copy>();
     // A new copy may need its room.
@@ -192,7 +193,7 @@ class Failover {
       if ((sealed_ >> i & 1) != 0 && fenced_.copies[i].salt != log_holder().salt)
         spare_logs.push_back(fenced_.copies[i]);
     }
-    for (const Copy& other : change_.lapses.empty() ? std::span<Copy>() : std::span(spare_logs)) {
+    for (const Copy& other : replays_in_place() ? std::span(spare_logs) : std::span<Copy>()) {
       if (!co_await take_missing_chunks(owner_, log_holder(), table_, other)) co_return false;
     }
     Transferred& done = transferred_to(receivers);

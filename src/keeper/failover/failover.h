@@ -20,6 +20,7 @@ struct Change {
   bool can_wait = false;                  // It only puts the copies in better places,
   MovePermit::Precondition precondition;  // and begins only if this still holds.
   std::vector<Lapse> lapses;              // Of the copies that are kept.
+  bool mends_home = false;                // The home stays, and a replay repairs its damaged slots.
   Resizer* resizer = nullptr;             // It has a new index ready for the copies, which all stay.
   LogSizer* log_sizer = nullptr;          // It gives their logs another size.
   Splitter* splitter = nullptr;           // It gives half of each copy to a new shard.
@@ -55,6 +56,9 @@ bool is_stranded(const View& view);
 using HasRoom = std::function<bool(uint32_t member)>;
 std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed,
                                   const HasRoom& has_room);
+
+// The next step of a move of one standby to that site, which frees its room for a shard that cannot serve.
+std::optional<Change> plan_to_make_way(const View& view, uint32_t site, const HasRoom& has_room);
 
 // `next` is the view with its members brought up to date.
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,

@@ -154,6 +154,22 @@ bool is_stranded(const View& view) {
          index_can_lose(view, [&](uint32_t member) { return view.is_up(member); }) < 0;
 }
 
+std::optional<Change> plan_to_make_way(const View& view, uint32_t site, const HasRoom& has_room) {
+  const auto is_sound = [&](const Copy& copy) { return copy.complete && view.is_up(copy.member); };
+  if (!view.active || view.copies.size() < 2 || !view.retired.empty() ||
+      !std::ranges::all_of(view.copies, is_sound) || view.copies.front().member == site ||
+      !is_eligible(view, site) || !(has_copy_on(view.copies, site) || has_room(site)))
+    return std::nullopt;
+  std::vector<uint32_t> sites{view.copies.front().member, site};
+  for (const Copy& copy : view.copies) {
+    if (sites.size() <= view.geometry().m && std::ranges::count(sites, copy.member) == 0)
+      sites.push_back(copy.member);
+  }
+  auto change = keep_protection(view, sites) ? plan_move(view, std::move(sites)) : std::nullopt;
+  if (change) change->can_wait = false;
+  return change;
+}
+
 std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed,
                                   const HasRoom& has_room) {
   if (is_stranded(view)) return std::nullopt;

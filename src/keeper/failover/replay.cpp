@@ -6,6 +6,10 @@
 namespace tessera {
 namespace {
 
+// A damaged slot's claims are unknown. If its home stays, a stale client may yet release one, which must not
+// take back a new claim with the same count.
+constexpr uint32_t kClaimsAfterRepair = kMaxClaims / 4 * 3;
+
 // Of two slots at one version, the one whose record has been folded wins, since its chunk may be free.
 auto rank(const Geometry& geometry, Slot slot) {
   return std::pair(slot.version(), slot.full() && !slot.lost() && !in_log(geometry, slot.address()));
@@ -61,6 +65,8 @@ Task<bool> replay(ShardOwner& owner, SegmentTable& segments, const Copy& copy, s
                                     co_await has_sunk(owner, segments, copy, newest, anchors[i]));
       if (damaged && !co_await repair_slot(owner, segments, copy, newest, logged)) co_return false;
       if (rank(geometry, batch[i].slot) > rank(geometry, newest.slot)) newest = batch[i];
+      if (damaged && owner.damaged_slots().contains(newest.index) && !newest.slot.lost())
+        newest.slot = newest.slot.with_claims(kClaimsAfterRepair);
       if (newest.slot.word() != (stored[i] ^ mask)) newer.push_back(newest);
       if (damaged) repaired.push_back(newest);
     }

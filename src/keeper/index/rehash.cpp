@@ -54,8 +54,7 @@ Task<Progress> Rehash::take_memory() {
     wanted += is_new(part) ? extents_of(part, owner_.geometry()) : 0;
   std::vector<Copy> taken = copies_;
   for (Copy& copy : taken) copy.extents.clear();
-  if (!co_await extents_.take_second_index(taken, wanted))
-    co_return owner_.disturbed() ? Progress::kInterrupted : Progress::kNoMemory;
+  if (!co_await extents_.take_second_index(taken, wanted)) co_return Progress::kNoMemory;
 
   const IndexMap& before = owner_.layout().index();
   for (size_t i = 0; i < copies_.size(); ++i) {

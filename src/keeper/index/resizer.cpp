@@ -223,7 +223,10 @@ Task<bool> Resizer::step() {
   if (begins && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
   restore_waits_ = false;
   if (begins) began_at_ = owner_.env().now();
-  const Progress progress = !begins || has_room() ? co_await rehash_->step() : Progress::kNoMemory;
+  Progress progress = !begins || has_room() ? co_await rehash_->step() : Progress::kNoMemory;
+  // A server that has just failed takes its room with it, until the view has caught up.
+  if (progress == Progress::kNoMemory && owner_.disturbed() && !TESSERA_MUTANT(unreached_server_is_full))
+    progress = Progress::kInterrupted;
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
   if (progress == Progress::kUnreadable)
     co_await write_off_records(owner_, segments_, rehash_->unidentified());
@@ -245,8 +248,10 @@ uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
   const uint64_t spare = spare_extents();
   const uint64_t extent_bytes = owner_.geometry().extent_bytes;
   const auto slots_in = [&](uint64_t bytes) {
-    return owner_.view().level() > kOldestLevel ? slots_that_fit(bytes, wish.least_slots)
-                                                : bytes / kIndexBytesPerSlot;
+    if (owner_.view().level() == kOldestLevel) return bytes / kIndexBytesPerSlot;
+    const uint64_t fitting = slots_that_fit(bytes, wish.least_slots);
+    const uint64_t of_a_part = PartSize(owner_.geometry(), wish.least_slots).slots;
+    return owner_.geometry().part_slots == 0 ? fitting : std::min(fitting, bytes / extent_bytes * of_a_part);
   };
   const uint64_t extents = divide_up(wish.least_slots, slots_in(extent_bytes)) + spare;
   const uint64_t most = std::min(wish.slots, slots_in(extents * extent_bytes) / kBucketSlots * kBucketSlots);

@@ -266,6 +266,7 @@ Task<bool> Scrubber::mend_live_slot(SlotAt& live, Slot saved) {
   live.slot = next;
   if (mended) TESSERA_PROBE("live slot mended in place");
   if (mended) co_return true;
+  owner_.damaged_slots().insert(live.index);
   needs_new_home_ = true;
   await_new_home_.emplace(owner_.view().epoch, live.index);
   co_return true;
@@ -299,7 +300,6 @@ Task<bool> Scrubber::scrub_slots(IndexWalk index) {
         TESSERA_PROBE("live slot damaged");
         if (!co_await mend_live_slot(live, saved.slot)) co_return false;
         if (verdicts[i] == Damaged::kBoth && saved.slot.intact()) save(saved, saved.slot.spoiled());
-        if (!saved.slot.intact()) owner_.damaged_slots().insert(live.index);
         if (saved.slot.intact()) count_repair();
         continue;
       }

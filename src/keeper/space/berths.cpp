@@ -3,6 +3,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/check.h"
 #include "format/layout.h"
 
 namespace tessera {

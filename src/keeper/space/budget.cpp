@@ -25,12 +25,15 @@ Quota Budget::quota_with(CopySize size) {
   return std::min(capacity, Quota{now.columns + wider_by_, now.lendable});
 }
 
-// A neighbour's own reserve takes what was in its log when it became full.
+uint64_t Budget::reserve_beside(Quota quota) const {
+  const Geometry& geometry = owner_.geometry();
+  return overshoot(storable_bytes(geometry, quota.columns)) + (quota.lendable * geometry.extent_bytes);
+}
+
 uint64_t Budget::storable_with(CopySize size) {
   const uint64_t share = share_with(size);
-  const uint64_t reserve = overshoot(share) + (quota_with(size).lendable * owner_.geometry().extent_bytes);
   if (TESSERA_MUTANT(neighbours_fit_their_shares)) return share;
-  return share - std::min(share, neighbours_.excess_over(share + reserve));
+  return share - std::min(share, neighbours_.excess_over(share + reserve_beside(quota_with(size))));
 }
 
 bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
@@ -49,7 +52,7 @@ int64_t Budget::gain_by(uint64_t index_slots) {
 
 bool Budget::leaves_room_to_clean(uint64_t extents) const {
   if (!room_ || extents <= owner_.layout().extents()) return true;
-  auto free = extents_.free_extents_beside(room_->plan({extents}, homes_for(owner_.view()), 0).kept);
+  auto free = extents_.free_extents_beside(room_->plan({extents}, homes(), 0).kept);
   return place_room_to_clean(owner_.view(), free) != 0;
 }
 
@@ -62,7 +65,7 @@ bool Budget::has_room_for_log(uint64_t log_bytes, uint64_t percent) {
   // Blocks go first to the servers with the most room, but they fill small ones early.
   return (contents_.stored_bytes * percent / 100) + log_bytes <=
              storable_bytes(view.geometry(), quota.columns) &&
-         !extents_.would_crowd(room_->plan(size, homes_for(view), 0).kept);
+         !extents_.would_crowd(room_->plan(size, homes(), 0).kept);
 }
 
 bool Budget::has_room_with_homes(uint32_t homes) {
@@ -72,6 +75,12 @@ bool Budget::has_room_with_homes(uint32_t homes) {
   if (known == outgrown_at_.end())
     known = outgrown_at_.try_emplace({size, homes}, room_->outgrows_homes_at(size, homes)).first;
   return contents_.stored_bytes < known->second;
+}
+
+uint32_t Budget::homes() const { return std::max(homes_for(owner_.view()), assumed_homes_); }
+
+void Budget::assume_homes(uint32_t homes) {
+  if (std::exchange(assumed_homes_, homes) != homes) planned_size_ = {};
 }
 
 void Budget::plan() {
@@ -92,6 +101,12 @@ void Budget::plan() {
   for (const auto& [shard, footprint] : extents_.footprints()) {
     if (!TESSERA_MUTANT(shards_are_alike)) neighbours_.add(footprint);
   }
+  const auto holds_the_data = [&](Quota quota) {
+    const uint64_t share = storable_bytes(view.geometry(), quota.columns);
+    return neighbours_.mean_with(contents_.stored_bytes) <= share + reserve_beside(quota) ||
+           TESSERA_MUTANT(berths_before_lost_blocks);
+  };
+  if (room_->cede_berths(berth_with(contents_.keys, 0), holds_the_data)) planned_size_ = {};
   weigh();
 }
 
@@ -129,8 +144,8 @@ void Budget::keep_room_for_copies(CopySize size) {
   if ((owner_.full() || lacks_room()) && !TESSERA_MUTANT(growth_before_cleaning))
     size = {std::clamp(largest_copy_, owner_.layout().extents(), size.extents)};
   if (std::exchange(planned_size_, size) != size) {
-    bare_ = room_->plan(size, homes_for(owner_.view()), 0);
-    for_a_move_ = room_->plan(size, homes_for(owner_.view()), 1);
+    bare_ = room_->plan(size, homes(), 0);
+    for_a_move_ = room_->plan(size, homes(), 1);
   }
   const uint64_t columns = for_a_move_.quota.columns + for_a_move_.quota.lendable;
   const bool has_other_room =
@@ -188,7 +203,12 @@ void Budget::describe(Report& report) {
   report.usable_bytes = usable_bytes(contents_, [this](uint64_t keys) {
     return share_with(neighbours_.berth_for(copy_size_for(owner_.view(), keys)));
   });
-  report.footprint = footprint_of(owner_.view(), contents_.keys, knows_room() ? contents_.stored_bytes : 0);
+}
+
+void Budget::leave_footprint(const Copy& copy) const {
+  if (!knows_room()) return;
+  owner_.link(copy).write(owner_.directory().report(owner_.shard()) + offsetof(Report, footprint),
+                          bytes_of(footprint_of(owner_.view(), contents_.keys, contents_.stored_bytes)));
 }
 
 }  // namespace tessera

@@ -35,6 +35,9 @@ class Budget {
   bool has_room_for_log(uint64_t log_bytes, uint64_t percent);
   // Whether that setting of `homes` leaves the shard room to grow.
   bool has_room_with_homes(uint32_t homes);
+  // Plans for at least so many, although the spec has fewer.
+  void assume_homes(uint32_t homes);
+  uint32_t assumed_homes() const { return assumed_homes_; }
   // A fold has taken so much of the log, and added so much to the live records.
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
   // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
@@ -52,6 +55,8 @@ class Budget {
   bool full(uint64_t log_bytes, bool cleaning_is_stuck);
 
   void describe(Report& report);
+  // It goes with the next message to that server. Until the room is known, the last keeper's stands.
+  void leave_footprint(const Copy& copy) const;
 
  private:
   // For so many keys, or the size that the copies have if that is larger.
@@ -70,6 +75,9 @@ class Budget {
   uint64_t overshoot(uint64_t storable) const {
     return std::min(storable / 10, owner_.geometry().log_bytes / 4);
   }
+  // It takes what was in a shard's log when that became full.
+  uint64_t reserve_beside(Quota quota) const;
+  uint32_t homes() const;
   void keep_room_for_copies(CopySize size);
 
   ShardOwner& owner_;
@@ -77,6 +85,7 @@ class Budget {
   Extents& extents_;
 
   Neighbours neighbours_{owner_.view()};
+  uint32_t assumed_homes_ = 0;
 
   // The room follows from these two, and the rest of this block from the room.
   uint64_t revision_ = 0;

@@ -27,6 +27,15 @@ void Extents::Table::set(uint32_t extent, ExtentEntry entry) {
   blocks = blocks + (is_block(entry) ? 1 : 0) - (is_block(before) ? 1 : 0);
 }
 
+std::set<ShardId> Extents::neighbours_in(const Table& table) const {
+  std::set<ShardId> shards;
+  for (const ExtentEntry& entry : table.handed_out()) {
+    if (entry.use() == Use::kFirstOfCopy && entry.intact() && !is_its_own(owner_.view(), entry))
+      shards.insert(entry.shard());
+  }
+  return shards;
+}
+
 // Other jobs go on using the old table until the new one has arrived.
 Task<bool> Extents::read_table(uint32_t member) {
   Link* link = owner_.if_up(member);
@@ -38,16 +47,17 @@ Task<bool> Extents::read_table(uint32_t member) {
   Round round;
   round.read(*link, owner_.directory().extent_entry(0), mutable_bytes_in(table.entries));
   if (const auto last = tables_.find(member); last != tables_.end()) {
-    for (const ExtentEntry& entry : last->second.handed_out()) {
-      if (entry.use() == Use::kFirstOfCopy && entry.intact() && !is_its_own(owner_.view(), entry))
-        table.footprints.try_emplace(entry.shard());
-    }
+    for (const ShardId shard : neighbours_in(last->second)) table.footprints.try_emplace(shard);
+  } else {
+    for (ShardId shard{}; shard < owner_.view().spec.shards(); ++shard) table.footprints.try_emplace(shard);
   }
   for (auto& [shard, footprint] : table.footprints)
     round.read(*link, owner_.directory().report(shard) + offsetof(Report, footprint),
                mutable_bytes_of(footprint));
   if (!co_await round) co_return false;
   repair(*link, table);
+  std::erase_if(table.footprints,
+                [present = neighbours_in(table)](const auto& each) { return !present.contains(each.first); });
   table.free = std::ranges::count_if(table.handed_out(), &ExtentEntry::free);
   table.blocks = std::ranges::count_if(table.handed_out(), is_block);
   tables_[member] = std::move(table);
@@ -113,11 +123,16 @@ uint64_t Extents::largest_copy() const {
 }
 
 std::map<ShardId, Footprint> Extents::footprints() const {
+  const View& view = owner_.view();
+  const uint32_t group = working_group(view);
+  const auto rank = [](Footprint of) {
+    return std::array<uint64_t, 3>{of.epoch, of.copy_extents, of.stored_bytes};
+  };
   std::map<ShardId, Footprint> latest;
   for (const auto& [member, table] : tables_) {
-    if (!is_eligible(owner_.view(), member)) continue;
+    if (!view.is_up(member) || group_of_member(view, member) != group) continue;
     for (const auto& [shard, footprint] : table.footprints) {
-      if (passes_word_check(std::bit_cast<Word>(footprint)) && footprint.epoch > latest[shard].epoch)
+      if (passes_word_check(std::bit_cast<Word>(footprint)) && rank(footprint) > rank(latest[shard]))
         latest[shard] = footprint;
     }
   }
@@ -363,6 +378,26 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
 
 bool Extents::has_room_for_a_copy(uint32_t member) const {
   return !tables_.contains(member) || tables_.at(member).free >= owner_.layout().extents();
+}
+
+std::optional<uint32_t> Extents::site_of_a_lone_copy() const {
+  if (group_of(owner_.view()).missing == 0 || TESSERA_MUTANT(nobody_makes_way)) return std::nullopt;
+  std::map<ShardId, Counts> for_copies;
+  for (const auto& [member, table] : tables_) {
+    for (const ExtentEntry& entry : table.handed_out()) {
+      if (!entry.free() && !is_block(entry) && !is_its_own(owner_.view(), entry))
+        ++for_copies[entry.shard()][member];
+    }
+  }
+  for (const auto& [shard, counts] : for_copies) {
+    const auto [site, extents] = *counts.begin();
+    const auto has_room = [&](const auto& table) {
+      return table.first != site && table.second.free >= extents;
+    };
+    if (counts.size() == 1 && is_eligible(owner_.view(), site) && std::ranges::none_of(tables_, has_room))
+      return site;
+  }
+  return std::nullopt;
 }
 
 Task<bool> Extents::has_room_for_copies(std::vector<uint32_t> members, size_t count) {

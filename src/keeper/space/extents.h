@@ -30,7 +30,7 @@ class Extents {
   uint64_t extents_of(uint32_t member) const;
   // The extents of the largest copy that any shard has on a member.
   uint64_t largest_copy() const;
-  // Of the other shards that had a copy on an eligible member at the reading before the last.
+  // Of the other shards that have a copy in the group. A new copy counts from its second reading.
   std::map<ShardId, Footprint> footprints() const;
 
   // Whatever is taken and then not put in a view or a segment is freed by a sweep.
@@ -65,6 +65,9 @@ class Extents {
 
   // A member whose table is unread counts as able.
   bool has_room_for_a_copy(uint32_t member) const;
+  // If another shard has only one copy left, and no other member has room for a second: the member with that
+  // copy. This shard can make room by moving a standby there.
+  std::optional<uint32_t> site_of_a_lone_copy() const;
   // Whether so many of these members could each take a new copy.
   Task<bool> has_room_for_copies(std::vector<uint32_t> members, size_t count);
 
@@ -81,6 +84,8 @@ class Extents {
     void set(uint32_t extent, ExtentEntry entry);
   };
 
+  // The other shards that have a copy there.
+  std::set<ShardId> neighbours_in(const Table& table) const;
   Task<bool> read_table(uint32_t member);
   // The blocks that a member has, less those that it may have.
   int64_t over_its_share(uint32_t member, const Table& table, const Counts& for_copies) const;

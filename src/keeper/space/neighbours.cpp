@@ -40,4 +40,10 @@ uint64_t Neighbours::excess_over(uint64_t share) const {
   return excess;
 }
 
+uint64_t Neighbours::mean_with(uint64_t stored_bytes) const {
+  for (const Footprint shard : shards_)
+    stored_bytes += uint64_t{shard.stored_bytes} << shard.splits >> splits_;
+  return stored_bytes / (shards_.size() + 1);
+}
+
 }  // namespace tessera

@@ -24,6 +24,8 @@ class Neighbours {
   CopySize berth_for(CopySize own) const { return {std::max(own.extents, largest_copy_), own.to_resize}; }
   // What they store beyond `share` each.
   uint64_t excess_over(uint64_t share) const;
+  // What a shard stores on average, if this one stores so much.
+  uint64_t mean_with(uint64_t stored_bytes) const;
 
  private:
   uint32_t splits_;

@@ -49,10 +49,10 @@ Room::Kept Room::berths(CopySize size, uint32_t count) const {
 }
 
 // With many servers out, the others hold more copies than they have berths.
-Room::Kept Room::berths_now(CopySize size) const {
+Room::Kept Room::berths_now(CopySize size, uint32_t ceded) const {
   const uint64_t servers = std::max<size_t>(group_.servers.size(), 1);
   const uint32_t even_share = divide_up(present_ * std::min<uint64_t>(geometry_.m + 1, servers), servers);
-  return berths(size, std::max(berths_for(geometry_, group_, present_), even_share));
+  return berths(size, std::max(berths_for(geometry_, group_, present_) - ceded, even_share));
 }
 
 Room::Kept Room::with_copies(Kept kept, CopySize size, uint32_t homes, uint32_t more) const {
@@ -138,10 +138,19 @@ uint64_t Room::outgrows_homes_at(CopySize size, uint32_t homes) const {
 }
 
 Room::Plan Room::plan(CopySize size, uint32_t homes, uint32_t more) const {
-  const Kept kept = with_copies(berths_now(size), size, homes, more);
+  const Kept kept = with_copies(berths_now(size, ceded_), size, homes, more);
   Plan plan{.quota = share_of(group_.servers, kept, present_, Narrowing::kNone)};
   for (const Group::Server& server : group_.servers) plan.kept[server.member] = kept.at(server.place);
   return plan;
+}
+
+bool Room::cede_berths(CopySize size, const std::function<bool(Quota)>& suffices) {
+  const uint32_t all = berths_for(geometry_, group_, shards_);
+  const int64_t left = std::ranges::count(group_.listed, true, &Group::Server::has_berths) - 1;
+  const uint64_t least = divide_up(uint64_t{shards_} * (geometry_.m + 1), std::max<int64_t>(left, 1));
+  uint32_t count = all;
+  while (count > least && !suffices(after_any_loss(berths(size, count)))) --count;
+  return std::exchange(ceded_, all - count) != all - count;
 }
 
 uint64_t storable_bytes(const Geometry& geometry, uint64_t columns) {

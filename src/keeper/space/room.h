@@ -53,13 +53,18 @@ class Room {
   // For the copies where they belong, and `more` on each of their servers.
   Plan plan(CopySize size, uint32_t homes, uint32_t more) const;
 
+  // Release 0.3 kept fewer berths, so a group may hold more than its capacity. Its blocks could then be
+  // neither rebuilt nor cleaned. So plans cede berths to them until a quota `suffices`, down to those that
+  // the copies need after one loss. Returns whether that number has changed.
+  bool cede_berths(CopySize size, const std::function<bool(Quota)>& suffices);
+
  private:
   using Kept = std::map<uint32_t, uint64_t>;  // Extents, by the server's place.
   // New segments leave out a server or a rack once it is full. This says how far a sum counts on that.
   enum class Narrowing { kNone, kPastSmallServers, kAny };
 
   Kept berths(CopySize size, uint32_t count) const;
-  Kept berths_now(CopySize size) const;
+  Kept berths_now(CopySize size, uint32_t ceded = 0) const;
   Kept with_copies(Kept kept, CopySize size, uint32_t homes, uint32_t more) const;
   Quota share_of(std::vector<Group::Server> servers, const Kept& kept, uint32_t shards,
                  Narrowing narrowing) const;
@@ -69,6 +74,7 @@ class Room {
   Group group_;
   uint32_t shards_;   // That belong in the group,
   uint32_t present_;  // and with those that have yet to leave.
+  uint32_t ceded_ = 0;
 };
 
 // What a shard holds.

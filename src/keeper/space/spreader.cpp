@@ -103,13 +103,22 @@ Task<> Spreader::watch_home() {
   }
 }
 
-uint32_t Spreader::homes_wanted() const {
-  const View& view = owner_.view();
-  uint32_t homes =
-      std::max(owner_.tuning().homes, busy_spans_ >= kBusySpans ? next_homes(view, busy_with_homes_) : 0);
-  while (!budget_.has_room_with_homes(homes) && next_homes(view, homes) > homes)
-    homes = next_homes(view, homes);
+uint32_t Spreader::homes_with_room(uint32_t least) const {
+  uint32_t homes = least;
+  while (!budget_.has_room_with_homes(homes) && next_homes(owner_.view(), homes) > homes)
+    homes = next_homes(owner_.view(), homes);
   return homes;
+}
+
+uint32_t Spreader::homes_wanted() const {
+  const uint32_t for_load = busy_spans_ >= kBusySpans ? next_homes(owner_.view(), busy_with_homes_) : 0;
+  return homes_with_room(std::max(owner_.tuning().homes, for_load));
+}
+
+uint32_t Spreader::homes_without_etcd() const {
+  if (!owner_.lacks_etcd() || TESSERA_MUTANT(homes_wait_for_etcd)) return 0;
+  const uint32_t homes = homes_with_room(std::max(owner_.tuning().homes, budget_.assumed_homes()));
+  return homes > owner_.tuning().homes ? homes : 0;
 }
 
 bool Spreader::due() const {

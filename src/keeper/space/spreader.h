@@ -18,12 +18,16 @@ class Spreader {
 
   bool due() const;
   Task<bool> spread();
+  // Only etcd can change the spec. While it is down, a shard that needs the room goes by the setting that it
+  // would have stored. Otherwise this is 0.
+  uint32_t homes_without_etcd() const;
 
  private:
   bool could_shed_load() const;
   Task<std::optional<wire::Load>> ask_for_load(Member home);
   Task<bool> link_is_full(Member home);
   Task<> watch_home();
+  uint32_t homes_with_room(uint32_t least) const;
   uint32_t homes_wanted() const;
 
   ShardTerm& owner_;

@@ -1,28 +1,10 @@
 #include "admin/servers.h"
 #include "admin/split.h"
 #include "keeper/space/placement.h"
-#include "sim/stories.h"
+#include "sim/filling.h"
 
 namespace tessera::sim {
 namespace {
-
-const std::string kValue(550, 'v');
-
-std::string item(uint64_t number) { return fmt::format("item{}", number); }
-
-// Returns how many keys were stored before a put was refused.
-uint64_t fill_until_refused(Stage& stage, ClientProcess& client) {
-  for (uint64_t keys = 0;; ++keys) {
-    const Answer answer = stage.finish(stage.start(client, putting(item(keys), kValue)));
-    if (answer.status == TESSERA_FULL) return keys;
-    expect(answer.status == TESSERA_OK, "a put is stored or refused as full");
-  }
-}
-
-uint64_t usable_bytes(Stage& stage) {
-  const auto knows = [](const ClusterStatus& status) { return status.total.usable_bytes > 0; };
-  return stage.await_status("status knows the room", knows).total.usable_bytes;
-}
 
 // A copy is a quarter of a server here, and an even share of the room for a lost server is much less.
 template <size_t kCopy>
@@ -390,6 +372,21 @@ void unequal_shards_fill_a_group(Stage& stage) {
   expect(!stage.run(stage.inspect()).find(lost.role.address)->holds_data, "every block is rebuilt");
 }
 
+// Until its heir has a keeper, nobody reports on the large index.
+void the_home_of_a_large_index_crashes_beside_full_shards(Stage& stage) {
+  ClientProcess& client = stage.client();
+  for (uint64_t key = 0; key < 5500 && put_placed(stage, client, key, 0, "x");) ++key;
+  stage.world.run_for(10s);
+  uint64_t keys = 0;
+  while (put_placed(stage, client, keys, 2, kValue)) ++keys;
+  stage.world.run_for(10s);
+  stage.await_whole();
+  stage.home().kill();
+  if (stage.world.dice.below(2) == 0) stage.replace_keeper();
+  for (const Duration end = stage.world.now() + 8s; stage.world.now() < end; stage.world.run_for(50ms))
+    expect(!put_placed(stage, client, keys, 2, kValue), "the full shard stays full");
+}
+
 void a_split_would_leave_placed_keys_together(Stage& stage) {
   ClientProcess& client = stage.client();
   const uint64_t keys = usable_bytes(stage) / 4 / kValue.size();
@@ -442,6 +439,10 @@ std::vector<Story> room_stories() {
        unequal_shards_fill_a_group<false>,
        wide,
        {"neighbours_fit_their_shares"}},
+      {"TheHomeOfALargeIndexCrashesBesideFullShards",
+       the_home_of_a_large_index_crashes_beside_full_shards,
+       wide,
+       {"footprint_only_at_home"}},
       {"ASplitWouldLeavePlacedKeysTogether",
        a_split_would_leave_placed_keys_together,
        {.fold_age_ms = 200, .slots = 256, .max_segments = 256, .most_splits = 2},

@@ -1,5 +1,5 @@
+#include "sim/filling.h"
 #include "sim/flips.h"
-#include "sim/stories.h"
 
 namespace tessera::sim {
 namespace {
@@ -182,18 +182,27 @@ void a_slow_poller_looks_beside_a_slot_that_has_drifted(Stage& stage) {
 void a_bit_flips_in_a_live_slot_and_no_server_has_room(Stage& stage) {
   stage.must_reach("live slot mended in place");
   put_and_fold(stage, "sharp");
-  const Geometry geometry = stage.view().geometry();
-  const Directory directory(geometry);
-  for (ServerProcess& server : stage.servers) {
-    const MutableBytes region = server.region();
-    for (auto extent = directory.first_extent(geometry.extent_bytes, region.size());
-         extent < region.size() / geometry.extent_bytes; ++extent) {
-      char* const entry = &region[directory.extent_entry(extent)];
-      if (load<ExtentEntry>(entry).free()) store(entry, ExtentEntry(ShardId{1}, ExtentEntry::Use::kBlock, 0));
-    }
-  }
+  take_every_free_extent(stage);
   flip_a_bit(stage, slot_of_sword(stage, 0));
   stage.expect_value("sword", "sharp");
+}
+
+void a_live_slot_is_garbled_and_no_server_has_room(Stage& stage) {
+  put_and_fold(stage, "blunt");
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  if (stage.world.dice.below(2) == 0) stage.until_folded();
+  take_every_free_extent(stage);
+  const auto live = [&, index = index_of_sword(stage)] {
+    return stage.image().slots(stage.view().copies.front())[index];
+  };
+  const Slot before = live();
+  garble(stage, 0);
+  stage.expect_value("sword", "sharp");
+  expect(live().version() > before.version() || live().claims() > kMaxClaims / 2,
+         "no late release of an earlier claim fits the next one");
+  stage.put(smith, "sword", "broken");
+  stage.expect_value("sword", "broken");
 }
 
 // The fold frees the chunk, although it could not move the live slot away from it.
@@ -258,6 +267,7 @@ std::vector<Story> slot_stories() {
        a_bit_flips_in_a_live_slot_and_no_server_has_room,
        kSlow,
        {}},
+      {"ALiveSlotIsGarbledAndNoServerHasRoom", a_live_slot_is_garbled_and_no_server_has_room, {}, {}},
       {"ASlowPollerLooksBesideASlotThatHasDrifted",
        a_slow_poller_looks_beside_a_slot_that_has_drifted,
        {.fold_age_ms = 10, .slots = 8},
