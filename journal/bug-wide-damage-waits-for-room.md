@@ -8,8 +8,8 @@
 
 **Fix.** Without that room the home stays, and the logs are merged and replayed into it, as after a lapse (`Change::mends_home`). The replay starts that slot from a standby's checkpoint.
 
-On a home that stays, a stale client can still release a claim that the damage had wiped out. That would take back a new claim with the same count, and two writers could get one number. So the repaired slot starts with 48 of its 63 claims.
-A late release fits only if 49 had piled up on the slot when it was damaged. A new home has no such gap, so it is still the first choice.
+On a home that stays, a stale client can still release a claim that the damage had wiped out. That would take back a new claim with the same count, and two writers could get one number. So the repaired slot starts with 45 of its 63 claims.
+A late release fits only if 46 had piled up on the slot when it was damaged. A new home has no such gap, so it is still the first choice.
 
 **Cost.** The key's next writer waits for those claims to go stale.
 

@@ -10,12 +10,10 @@ Seeds below 4,100,000 ran at 7f8429b0, and the others at f43d9c0c.
   stripes each part padded half a stripe. That was over the 2% of garbage for which an idle shard cleans a segment. Records are now held back until a part's padding is at most 1/128 of it.
   A higher threshold would have left that garbage for good. The story is `CleaningInSmallPartsComesToAnEnd`.
 - **4107961: the simulator's mistake.** A keeper's thread was still stalled when the last phase cut the other keeper off and crashed `m` servers. That phase now waits until some other keeper runs.
+- **4001856 and 4116858** are in [`leaked-extents`](bug-leaked-extents.md) and [`full-while-indexes-grow`](bug-full-while-indexes-grow.md).
 
 ## Open
 
-- **4001856: three extents stay allocated that no shard uses.** The servers and the reports have 208,896 bytes, and the views and the homes' segment tables name 196,608. The cause is unknown.
-  In that run etcd lost its data, servers restarted, and indexes shrank.
 - **4108681: a shard waits for `tessera recover-etcd` although etcd lost nothing.** With 1+1 on four servers and no etcd, a keeper failed over twice by drafts, and two servers restarted.
   Another keeper, which reached only those two, then stored a stranded view. The drafts on the other servers contradict it, so keepers refuse the shard. Whether the command mends that is untested.
-- **4116858: a write is refused as full where the run expects an answer.** It has not been examined.
 - **`ABurstOfInsertsWaitsForTheIndexToGrow`** fails with 2 of 150 seeds. In one, the keeper, whose turns take up to 100 ms, ends its second growth of the index only as the writes' 10 s run out.

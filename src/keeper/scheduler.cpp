@@ -53,7 +53,7 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kLog, [this] { return folding_due() ? Time::min() : folder_.next_poll(); },
        [this] { return poll_or_fold(); }},
       {kIndex, [this] { return if_so(checkpointer_.copy_due()); }, [this] { return copy_index(); }},
-      {kIndex, [this] { return if_so(resizer_.due(move_waits_)); }, [this] { return resizer_.step(); }},
+      {kIndex, [this] { return if_so(resizer_.due(move_waits_)); }, [this] { return resize_index(); }},
       {kStream, [this] { return streamer_.due(); }, [this] { return streamer_.step(); }},
       {kIndex, [this] { return if_so(streamer_.listing_due()); },
        [this] { return streamer_.list_streams(); }},
@@ -193,11 +193,12 @@ bool Scheduler::should_refuse_puts() {
   return (is_out_of_room() && !awaits_room_) || resizer_.stuck();
 }
 
-// A refusal that a larger index or a smaller log would take back at once is put off, briefly and once for
+// A refusal that a rehash or a smaller log would take back at once is put off, briefly and once for
 // each size. Only the part of the log that is to go is folded meanwhile, so the rest holds writers back.
 bool Scheduler::may_await_room() {
   const bool log_has_grown = owner_.view().log_doublings > 0;
-  if (!log_has_grown && !resizer_.will_make_room(folder_.log_bytes())) return false;
+  if (!log_has_grown && !resizer_.will_make_room(folder_.log_bytes()) && !resizer_.shrinking_makes_room())
+    return false;
   if (std::exchange(awaited_at_bytes_, owner_.layout().bytes()) != owner_.layout().bytes())
     awaits_room_until_ =
         owner_.env().now() + kWaitForRoom + (log_has_grown ? owner_.tuning().open_chunk_ms * 1ms : 0ms);
@@ -234,7 +235,9 @@ Task<bool> Scheduler::poll_or_fold() {
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();
   const uint64_t had = segments_.totals().keys;
+  folding_since_ = owner_.env().now();
   const StripeWriter::Result result = co_await folder_.fold(crew_.for_folding());
+  folding_since_.reset();
   if (!heed(result)) co_return false;
   budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
   resizer_.note_fold(log_before - folder_.log_bytes(), std::max(segments_.totals().keys, had) - had);
@@ -317,6 +320,16 @@ Task<bool> Scheduler::copy_index() {
     co_return co_await checkpointer_.copy_more();
   const auto guard = co_await segments_.slot_lock().lock();
   co_return co_await checkpointer_.copy_more();
+}
+
+// All jobs pause together, so beside folds that take seconds a rehash would get only one step for each.
+Task<bool> Scheduler::resize_index() {
+  const Time began = owner_.env().now();
+  while (co_await resizer_.step()) {
+    const bool fold_goes_on = folding_since_ && *folding_since_ <= began;
+    if (!fold_goes_on || !resizer_.is_growing() || !segments_.in_sync() || owner_.disturbed()) co_return true;
+  }
+  co_return false;
 }
 
 // Under the locks, no chunk is freed and no slot is moved between a scrub's reading and its repair.

@@ -72,6 +72,7 @@ class Scheduler {
   Time rebuilding_due();
   Task<bool> rebuild();
   Task<bool> copy_index();
+  Task<bool> resize_index();
   Task<bool> scrub();
   Time loss_due();
   Task<bool> take_loss();
@@ -132,6 +133,7 @@ class Scheduler {
   uint64_t swept_revision_ = 0;
   uint64_t stock_revision_ = 0;
   int64_t polled_at_ms_ = 0;
+  std::optional<Time> folding_since_;
   Time next_stock_;
   Time unsettled_at_;
   Time planned_at_;

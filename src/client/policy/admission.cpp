@@ -22,7 +22,6 @@ bool is_unsized(const Submission& write) {
 }  // namespace
 
 bool Admission::full(Time now, bool log_overloaded) const {
-  if (bytes_set_aside_ > burst_bytes_ + (burst_bytes_ / 2)) return true;
   if (writes_ <= 1) return false;
   // Without the largest, so that one large value shuts out nothing.
   const uint64_t bytes = bytes_ + (unsized_ * usual_frame_bytes_) - (large_.empty() ? 0 : large_.back());

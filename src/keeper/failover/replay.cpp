@@ -8,7 +8,10 @@ namespace {
 
 // A damaged slot's claims are unknown. If its home stays, a stale client may yet release one, which must not
 // take back a new claim with the same count.
-constexpr uint32_t kClaimsAfterRepair = kMaxClaims / 4 * 3;
+Slot past_lost_claims(ShardOwner& owner, SlotAt repaired) {
+  const bool was_live = owner.damaged_slots().contains(repaired.index) && !repaired.slot.lost();
+  return was_live ? repaired.slot.with_claims(kMaxClaims / 4 * 3) : repaired.slot;
+}
 
 // Of two slots at one version, the one whose record has been folded wins, since its chunk may be free.
 auto rank(const Geometry& geometry, Slot slot) {
@@ -65,10 +68,11 @@ Task<bool> replay(ShardOwner& owner, SegmentTable& segments, const Copy& copy, s
                                     co_await has_sunk(owner, segments, copy, newest, anchors[i]));
       if (damaged && !co_await repair_slot(owner, segments, copy, newest, logged)) co_return false;
       if (rank(geometry, batch[i].slot) > rank(geometry, newest.slot)) newest = batch[i];
-      if (damaged && owner.damaged_slots().contains(newest.index) && !newest.slot.lost())
-        newest.slot = newest.slot.with_claims(kClaimsAfterRepair);
+      if (damaged) {
+        newest.slot = past_lost_claims(owner, newest);
+        repaired.push_back(newest);
+      }
       if (newest.slot.word() != (stored[i] ^ mask)) newer.push_back(newest);
-      if (damaged) repaired.push_back(newest);
     }
     Round writing;
     for (const auto [index, slot] : newer) write_slot(writing, owner, link, copy, index, slot);

@@ -9,6 +9,8 @@ namespace tessera {
 struct CopySize {
   uint64_t extents = 0;    // The most that its tables, log and index need.
   uint64_t to_resize = 0;  // What it needs beyond those while its index grows.
+  uint64_t unsplit =
+      0;  // The largest copy of a neighbour that has yet to split. Such shards need half the berths.
 
   friend auto operator<=>(const CopySize&, const CopySize&) = default;
 };

@@ -151,10 +151,10 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, P
   // Room that was taken for keys which never came goes back in full, as does room that records need.
   // Otherwise a rehash must gain much.
   const double least_load = grew_ahead_ || pressed ? loads_of(view).usual - 0.03 : loads_of(view).least;
-  const bool settled = seconds(now - steady_.first) > 2 + (real(keys_) / kMostMovedPerSecond);
+  const bool settled = pressed || seconds(now - steady_.first) > 2 + (real(keys_) / kMostMovedPerSecond);
   // A size that was too small for more keys may do for far fewer. A full shard tries it sooner.
   const bool has_fewer = keys_ < too_small_ / 3 || (pressed && keys_soon(keys_) < too_many_keys_);
-  const uint64_t fitting = slots_for(view, keys_);
+  const uint64_t fitting = slots_for(view, keys_ + logged_);
   const uint64_t smaller = fitting > too_small_ || has_fewer ? fitting : least_that_fits();
   const uint64_t scale = largest_scale(view);
   if (!settled || real(keys_) >= real(scale) * least_load || smaller >= scale) return std::nullopt;

@@ -63,12 +63,18 @@ bool Resizer::will_make_room(uint64_t coming) const {
          budget_.has_room_for(budget_.spare_bytes() + coming + 1, slots_for(view, soon));
 }
 
+bool Resizer::shrinking_makes_room() const {
+  const auto wish = may_begin() ? find_wish() : std::nullopt;
+  return wish && wish->shrinks && budget_.has_room_for(1, wish->slots);
+}
+
 IndexSizing::Pressure Resizer::pressure() const {
   using enum IndexSizing::Pressure;
   if (will_make_room()) return kToGrow;
   const int64_t gain = budget_.gain_by(slots_for(owner_.view(), segments_.totals().keys));
   if (gain <= 0) return kNone;
-  if (owner_.full()) return kToShrink;
+  if (owner_.full() || (budget_.spare_bytes() == 0 && !TESSERA_MUTANT(refuse_before_shrinking)))
+    return kToShrink;
   return storable_bytes(owner_.geometry(), gain) > budget_.spare_bytes() / kHoldCostsOneIn ? kToEndHold
                                                                                            : kNone;
 }

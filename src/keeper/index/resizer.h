@@ -23,6 +23,8 @@ class Resizer {
   // The room that is kept for a rehash is what fills the shard, and once that is over it has room for more,
   // beyond the `coming` bytes.
   bool will_make_room(uint64_t coming = 0) const;
+  // The same, if what fills it is an index that is larger than its keys need.
+  bool shrinking_makes_room() const;
 
   // A fold has taken so much of the log, and counted so many more keys.
   void note_fold(uint64_t log_bytes, uint64_t new_keys);
@@ -38,6 +40,8 @@ class Resizer {
 
   // Whether the index is full, and can grow now.
   bool is_urgent() const;
+  // Whether a rehash that makes it larger has steps left.
+  bool is_growing() const { return rehash_ && !wish_.shrinks && !rehash_->ready(); }
   // New parts wait for a pause of the shard, in which reconfigure() calls finish().
   bool ready() const { return rehash_ && rehash_->ready() && !rehash_->outdated(); }
   // Whether it has become ready since the last call.

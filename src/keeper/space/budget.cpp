@@ -17,10 +17,20 @@ CopySize Budget::size_with(uint64_t keys, uint64_t extents) const {
   return size;
 }
 
+// Each shard that a split makes has a log and a reserve of its own, so together they may hold less.
+Quota Budget::capacity_with(CopySize size) const {
+  const Quota own = room_->capacity(size);
+  if (!owner_.view().is_to_split() || TESSERA_MUTANT(share_forgets_the_split)) return own;
+  View last = owner_.view();
+  const uint32_t splits = last.spec.splits() - std::exchange(last.splits, last.spec.splits());
+  size.extents = copy_after_splits(owner_.geometry(), size.extents, splits);
+  return {std::min(own.columns, Room(last).capacity(size).columns << splits), own.lendable};
+}
+
 Quota Budget::quota_with(CopySize size) {
   auto known = quotas_.find(size);
   if (known == quotas_.end())
-    known = quotas_.try_emplace(size, room_->capacity(size), room_->for_now(size)).first;
+    known = quotas_.try_emplace(size, capacity_with(size), room_->for_now(size)).first;
   const auto& [capacity, now] = known->second;
   return std::min(capacity, Quota{now.columns + wider_by_, now.lendable});
 }
@@ -142,7 +152,7 @@ void Budget::weigh() {
 // wait.
 void Budget::keep_room_for_copies(CopySize size) {
   if ((owner_.full() || lacks_room()) && !TESSERA_MUTANT(growth_before_cleaning))
-    size = {std::clamp(largest_copy_, owner_.layout().extents(), size.extents)};
+    size = {std::clamp(largest_copy_, owner_.layout().extents(), size.extents), 0, size.unsplit};
   if (std::exchange(planned_size_, size) != size) {
     bare_ = room_->plan(size, homes(), 0);
     for_a_move_ = room_->plan(size, homes(), 1);

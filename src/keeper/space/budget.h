@@ -67,6 +67,7 @@ class Budget {
   }
   // What a log of that size takes beyond the smallest, for which alone the capacity allows.
   uint64_t lent_extents(uint64_t log_bytes) const;
+  Quota capacity_with(CopySize size) const;
   Quota quota_with(CopySize size);
   uint64_t share_with(CopySize size) { return storable_bytes(owner_.geometry(), quota_with(size).columns); }
   // What the neighbours leave of that.

@@ -1,5 +1,6 @@
 #include "keeper/space/neighbours.h"
 
+#include "base/check.h"
 #include "format/layout.h"
 
 namespace tessera {
@@ -22,15 +23,19 @@ Footprint footprint_of(const View& view, uint64_t keys, uint64_t stored_bytes) {
   return std::bit_cast<Footprint>(with_word_check(std::bit_cast<Word>(footprint)));
 }
 
-Neighbours::Neighbours(const View& view)
-    : splits_(view.splits), extents_before_index_(extents_before_index(view.geometry())) {}
+uint64_t copy_after_splits(const Geometry& geometry, uint64_t extents, uint32_t splits) {
+  const uint64_t head = extents_before_index(geometry);
+  return head + ((extents - std::min(extents, head)) >> splits);
+}
+
+Neighbours::Neighbours(const View& view) : splits_(view.splits), geometry_(view.geometry()) {}
 
 void Neighbours::add(Footprint shard) {
   shards_.push_back(shard);
-  // Each split halves an index, wherever its keys lie.
-  const uint64_t index = shard.copy_extents - std::min<uint64_t>(shard.copy_extents, extents_before_index_);
   const uint32_t halvings = splits_ - std::min<uint32_t>(splits_, shard.splits);
-  largest_copy_ = std::max(largest_copy_, extents_before_index_ + (index >> halvings));
+  largest_copy_ = std::max(largest_copy_, copy_after_splits(geometry_, shard.copy_extents, halvings));
+  if (halvings > 0 && !TESSERA_MUTANT(berths_halve_too_soon))
+    largest_unsplit_ = std::max<uint64_t>(largest_unsplit_, shard.copy_extents);
 }
 
 uint64_t Neighbours::excess_over(uint64_t share) const {

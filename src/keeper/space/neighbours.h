@@ -13,6 +13,9 @@ namespace tessera {
 // Its copies count with the size that they have, or with that for so many keys if that is larger.
 Footprint footprint_of(const View& view, uint64_t keys, uint64_t stored_bytes);
 
+// Each split halves an index, wherever its keys lie.
+uint64_t copy_after_splits(const Geometry& geometry, uint64_t extents, uint32_t splits);
+
 class Neighbours {
  public:
   // It reckons in shards that have split as often as this one.
@@ -21,7 +24,9 @@ class Neighbours {
   void add(Footprint shard);
 
   // The size of the group's berths, if this shard's copies have that size.
-  CopySize berth_for(CopySize own) const { return {std::max(own.extents, largest_copy_), own.to_resize}; }
+  CopySize berth_for(CopySize own) const {
+    return {std::max(own.extents, largest_copy_), own.to_resize, largest_unsplit_};
+  }
   // What they store beyond `share` each.
   uint64_t excess_over(uint64_t share) const;
   // What a shard stores on average, if this one stores so much.
@@ -29,8 +34,9 @@ class Neighbours {
 
  private:
   uint32_t splits_;
-  uint64_t extents_before_index_;
+  Geometry geometry_;
   uint64_t largest_copy_ = 0;
+  uint64_t largest_unsplit_ = 0;
   std::vector<Footprint> shards_;
 };
 

@@ -42,9 +42,10 @@ Room::Room(const View& view, std::set<ShardId> also_present)
 }
 
 Room::Kept Room::berths(CopySize size, uint32_t count) const {
+  const uint64_t extents = std::max(count * size.extents, divide_up(count, 2) * size.unsplit);
   Kept kept;
   for (const Group::Server& server : group_.listed)
-    kept[server.place] = server.has_berths ? (count * size.extents) + size.to_resize : 0;
+    kept[server.place] = server.has_berths ? extents + size.to_resize : 0;
   return kept;
 }
 

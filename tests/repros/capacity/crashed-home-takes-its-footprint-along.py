@@ -49,6 +49,8 @@ with Cluster(servers=6, memory="256MiB", shards=4, most_shards=16) as cluster:
     time.sleep(3)
     if cluster.load("put", "inventory:", 200_000, 8000)["failure"] != "full":
         sys.exit("the cluster did not fill")
+    for place in ("{@0}", "{@2}", "{@3}"):
+        assert "full" in cluster.output(client, "put", "rest:", place, 40_000, 8000)
     time.sleep(3)
     before = cluster.status()
     shard = before["shards"][1]
@@ -64,7 +66,7 @@ with Cluster(servers=6, memory="256MiB", shards=4, most_shards=16) as cluster:
     cluster.run("wait", timeout_s=30)
     after = cluster.status()
 verdict(
-    after["whole"] and after["live_bytes"] < 1.5 * before["usable_bytes"],
+    after["whole"] and after["live_bytes"] < 1.1 * before["live_bytes"],
     f"it was full at {before['live_bytes'] >> 20} of {before['usable_bytes'] >> 20} MiB; after the crash it "
     f"had {after['live_bytes'] >> 20} MiB, was whole: {after['whole']}, and could lose {after['can_lose']}",
 )

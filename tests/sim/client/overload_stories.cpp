@@ -124,9 +124,10 @@ void a_burst_is_more_than_can_be_folded_in_time(Stage& stage) {
   expect_a_burst_to_outlast_no_deadline(stage, clients, 100, write);
 }
 
+template <int kTurnMs>
 void a_burst_of_inserts_waits_for_the_index_to_grow(Stage& stage) {
   stage.must_reach("index rehashed");
-  stage.keeper().threads().back()->turn_cost = 100ms;
+  stage.keeper().threads().back()->turn_cost = kTurnMs * 1ms;
   Request write = putting("", std::string(100, 'v'));
   write.timeout = 10s;
   expect_a_burst_to_outlast_no_deadline(stage, open_bursting_clients(stage), 60, write);
@@ -438,9 +439,14 @@ std::vector<Story> overload_stories() {
        {.slots = 2048, .log_unit_bytes = 64},
        {}},
       {"ABurstOfInsertsWaitsForTheIndexToGrow",
-       a_burst_of_inserts_waits_for_the_index_to_grow,
+       a_burst_of_inserts_waits_for_the_index_to_grow<100>,
        {.fold_age_ms = 10, .slots = 16, .log_unit_bytes = 64},
        {}},
+      {"ABurstOfInsertsWaitsForAStillSlowerKeeper",
+       a_burst_of_inserts_waits_for_the_index_to_grow<160>,
+       {.fold_age_ms = 10, .slots = 16, .log_unit_bytes = 64},
+       {},
+       "an accepted write failed"},  // burst-of-inserts-is-late
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
       {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},

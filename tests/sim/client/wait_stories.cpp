@@ -222,6 +222,18 @@ void a_client_has_descriptors_for_two_groups_of_eight(Stage& stage) {
   }
 }
 
+// No poll of a simulated client is prolonged, so each step takes a tick, as on a very busy machine.
+void inserts_take_one_step_in_each_long_tick(Stage& stage) {
+  ClientProcess& game = stage.open_client({.connect_timeout = 1min, .silence = 10s}, 1500ms);
+  std::vector<Stage::Pending> inserts;
+  for (int tick = 0; tick < 12; ++tick, stage.world.run_for(1500ms)) {
+    for (int n = 0; n < 3; ++n)
+      inserts.push_back(stage.start(game, putting(fmt::format("{}:{}", tick, n), "saved")));
+  }
+  for (const Stage::Pending& insert : inserts)
+    expect(stage.finish(insert).status == TESSERA_OK, "six ticks are enough for an insert");
+}
+
 void a_writer_with_priority_sleeps_through_a_failover(Stage& stage) {
   tolerate_silence(stage, 400);
   ClientProcess& first = stage.client("first");
@@ -690,6 +702,11 @@ std::vector<Story> wait_stories() {
       {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
       {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
       {"AWriterMeetsItsOwnClaimOnANewConnection", a_writer_meets_its_own_claim_on_a_new_connection, {}},
+      {"InsertsTakeOneStepInEachLongTick",
+       inserts_take_one_step_in_each_long_tick,
+       {.slots = 256, .log_bytes = 128 * kKiB},
+       {},
+       "six ticks are enough for an insert"},  // slow-tick-puts-fail
       {"ALateWriteAsksToHurry", a_late_write_asks_to_hurry, {}},
       {"RequestsThatAreSeldomPolledAskToHurry", requests_that_are_seldom_polled_ask_to_hurry, {}},
       {"AClientHasDescriptorsForTwoGroupsOfEight",

@@ -196,17 +196,24 @@ void a_fold_moves_slots_after_the_last_lap(Stage& stage) {
 // With no keeper the index cannot grow, and the inserts are more than the client may queue for the log.
 void inserts_that_wait_get_no_save_refused(Stage& stage) {
   ClientProcess& game = stage.open_client({.burst_bytes = 4 * kKiB});
-  stage.put(game, "match", "0");
+  // The simulated game would hold an ordinary put back behind any insert that has been refused.
+  const auto is_saved_at_once = [&] {
+    const auto status = std::make_shared<std::optional<int>>();
+    const tessera_request save{
+        .size = sizeof save, .op = TESSERA_PUT, .key = {"match", 5}, .value = {"1", 1}};
+    game.offer_raw(save, [status](const tessera_result& result) { *status = result.status; });
+    stage.world.run_for(20ms);
+    return *status == TESSERA_OK;
+  };
+  expect(is_saved_at_once(), "the key is created");
   stage.keeper().machine.pause();
   std::vector<Stage::Pending> inserts;
-  for (int k = 0; k < 95; ++k) {
+  for (int k = 0; k < 200; ++k) {
     inserts.push_back(stage.start(game, putting(key(k), "v")));
     stage.world.run_for(1ms);
   }
-  expect(game.in_flight() > 70, "the story's inserts wait for the index");
-  const Stage::Pending save = stage.start(game, putting("match", "1"));
-  stage.world.run_for(20ms);
-  expect(save->has_value() && (*save)->status == TESSERA_OK, "a key that exists is saved at once");
+  expect(game.in_flight() > 150, "the story's inserts wait for the index");
+  expect(is_saved_at_once(), "a key that exists is saved at once");
   stage.keeper().machine.resume();
   for (const Stage::Pending& insert : inserts) stage.finish(insert);
 }

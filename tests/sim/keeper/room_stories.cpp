@@ -341,15 +341,6 @@ void values_that_cannot_be_folded_keep_coming(Stage& stage) {
   stage.until_folded();
 }
 
-// Yields whether it was stored. The keys of place N are those of shard N.
-bool put_placed(Stage& stage, ClientProcess& client, uint64_t key, uint32_t place, const std::string& value) {
-  const Answer answer =
-      stage.finish(stage.start(client, putting(fmt::format("{}{{@{}}}", key, place), value)));
-  expect(answer.status == TESSERA_OK || answer.status == TESSERA_FULL,
-         "a put is stored or refused as full: " + answer.message);
-  return answer.status == TESSERA_OK;
-}
-
 // The first shard gets many small keys, and so a large index, before or after the others have been filled.
 template <bool kIndexGrowsFirst>
 void unequal_shards_fill_a_group(Stage& stage) {

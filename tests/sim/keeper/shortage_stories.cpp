@@ -1,3 +1,4 @@
+#include "admin/split.h"
 #include "base/check.h"
 #include "sim/audit.h"
 #include "sim/filling.h"
@@ -45,6 +46,60 @@ void the_only_free_berth_is_beside_the_copy_that_is_left(Stage& stage) {
   expect(stage.run(stage.inspect()).serving, "another shard has moved a copy to that berth, and so made way");
 }
 
+void begin_to_split(Stage& stage, uint32_t shards) {
+  usable_bytes(stage);
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  const Verdict verdict = stage.run(split_shards(admin, shards, {.waits = false}));
+  expect(verdict.status == TESSERA_OK, "the split fits: " + verdict.message);
+}
+
+// The second shard's split waits for etcd. Its copies are nearly twice as large as the others.
+void a_group_fills_between_two_splits(Stage& stage) {
+  ClientProcess& client = stage.client();
+  begin_to_split(stage, 4);
+  stage.await("the first has split",
+              [&] { return stage.views().size() == 3 && stage.views().at(ShardId{2}).active; });
+  stage.world.run_for(5ms);
+  stage.etcd.machine().pause();
+  for (uint32_t place = 0; place < 3; ++place) {
+    for (uint64_t key = 0; put_placed(stage, client, key, place, kValue);) ++key;
+  }
+  stage.world.run_for(5s);
+  expect(stage.views_in_force().at(ShardId{1}).splits == 0, "the story keeps the second from splitting");
+  stage.server(stage.copy_servers(ShardId{1}).front()).kill();
+  stage.world.run_for(5s);
+  expect(stage.run(stage.inspect()).serving, "the large copy finds a berth");
+  stage.etcd.machine().resume();
+}
+
+void a_shard_fills_while_its_split_waits(Stage& stage) {
+  ClientProcess& client = stage.client();
+  begin_to_split(stage, 4);
+  stage.await("the keeper has heard", [&] { return stage.view().is_to_split(); });
+  stage.etcd.machine().pause();
+  const uint64_t keys = fill_until_refused(stage, client);
+  Stage split = stage.twin();
+  begin_to_split(split, 4);
+  split.await("the split has ended", [&] { return split.views().size() == 4; });
+  split.world.run_for(5s);
+  expect(
+      keys * kValue.size() < usable_bytes(split) * 6 / 5,
+      fmt::format("it took {} bytes, and the new shards hold {}", keys * kValue.size(), usable_bytes(split)));
+  stage.etcd.machine().resume();
+}
+
+// The index has grown ahead for more small keys, and takes room that the large values need.
+void large_values_follow_a_load_of_small_keys(Stage& stage) {
+  ClientProcess& client = stage.client();
+  for (int key = 0; key < 150; ++key) stage.put(client, "small" + item(key), "x");
+  rehash(stage);
+  const uint64_t keys = fill_until_refused(stage, client);
+  stage.world.run_for(15s);
+  const Report total = stage.await_whole().total;
+  expect(total.live_bytes * 100 >= total.usable_bytes * 97,
+         fmt::format("put {} is refused at {} of {} bytes", keys, total.live_bytes, total.usable_bytes));
+}
+
 template <size_t kCopy>
 void overwrites_outlast_etcd_after_a_failover(Stage& stage) {
   ClientProcess& client = stage.client("sword");
@@ -63,7 +118,12 @@ void a_group_of_one_home_fills_while_etcd_is_down(Stage& stage) {
   ClientProcess& client = stage.client();
   stage.etcd.machine().pause();
   stage.world.run_for(stage.world.dice.any_scale(1ms, 10s));
-  const uint64_t keys = fill_until_refused(stage, client, "x");
+  uint64_t keys = 0;
+  for (Answer answer; answer.status != TESSERA_FULL; ++keys) {
+    answer = stage.finish(stage.start(client, putting(item(keys), "x")));
+    // A move and a rehash together may hide the fate of one.
+    expect(answer.status != TESSERA_UNAVAILABLE, "puts go on: " + answer.message);
+  }
   stage.world.run_for(10s);
   uint64_t percent = 0;
   for (const ShardStatus& shard : stage.run(stage.inspect()).shards)
@@ -123,6 +183,27 @@ std::vector<Story> shortage_stories() {
        the_only_free_berth_is_beside_the_copy_that_is_left,
        {.servers = 4, .fold_age_ms = 200, .shards = 3},
        {"nobody_makes_way"}},
+      {"AGroupFillsBetweenTwoSplits",
+       a_group_fills_between_two_splits,
+       {.k = 4,
+        .servers = 14,
+        .fold_age_ms = 200,
+        .slots = 9216,
+        .log_bytes = 8 * kKiB,
+        .shards = 2,
+        .max_segments = 128,
+        .part_slots = 128,
+        .view_bytes = 8 * kKiB,
+        .most_splits = 1},
+       {"berths_halve_too_soon"}},
+      {"AShardFillsWhileItsSplitWaits",
+       a_shard_fills_while_its_split_waits,
+       {.fold_age_ms = 200, .slots = 256, .log_bytes = 64 * kKiB, .max_segments = 256, .most_splits = 2},
+       {"share_forgets_the_split"}},
+      {"LargeValuesFollowALoadOfSmallKeys",
+       large_values_follow_a_load_of_small_keys,
+       {.servers = 4, .fold_age_ms = 10, .slots = 256, .log_bytes = 64 * kKiB, .max_segments = 256},
+       {"refuse_before_shrinking"}},
       {"OverwritesOutlastEtcdAfterAHomeIsLost", overwrites_outlast_etcd_after_a_failover<0>, small_table, {}},
       {"OverwritesOutlastEtcdAfterAStandbyIsLost",
        overwrites_outlast_etcd_after_a_failover<1>,
