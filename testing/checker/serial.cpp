@@ -34,6 +34,14 @@ bool passes(const Access& access, ValueId value) {
          (value == access.tested) == (access.test == Access::Test::kEquals);
 }
 
+// If that is all that it does.
+std::optional<uint32_t> deleted_key(const Transaction& transaction) {
+  if (transaction.request_id != 0 || transaction.accesses.size() != 1) return std::nullopt;
+  const Access& access = transaction.accesses.front();
+  return access.test == Access::Test::kNone && access.writes == kNoValue ? std::optional(access.key)
+                                                                         : std::nullopt;
+}
+
 // The state after the transaction, if it can come next. A value expires only when a test needs that.
 std::optional<State> after(const Transaction& transaction, State state) {
   if ((state.spent_ids & id_bit(transaction)) != 0)
@@ -133,11 +141,31 @@ class Search {
     }
   }
 
+  // An unknown plain delete need come only just before a test that fails without it. Of several of one key,
+  // the first will do.
+  bool can_wait(const Node& node, uint32_t index, const std::vector<uint32_t>& certain, Time limit) const {
+    const std::optional<uint32_t> key = deleted_key(unknown_[index]);
+    if (!key) return false;
+    const auto needs_it = [&](const Transaction& transaction) {
+      return std::ranges::any_of(transaction.accesses, [&](const Access& access) {
+        return access.key == *key && passes(access, kNoValue) && !passes(access, node.state.keys[*key].value);
+      });
+    };
+    bool is_needed = std::ranges::any_of(certain, [&](uint32_t each) { return needs_it(certain_[each]); });
+    for (uint32_t other = 0; other < unknown_.size() && unknown_[other].start <= limit; ++other) {
+      if (std::ranges::binary_search(node.placed_unknown, other)) continue;
+      if (other < index && deleted_key(unknown_[other]) == key) return true;
+      is_needed = is_needed || needs_it(unknown_[other]);
+    }
+    return !is_needed;
+  }
+
   // The likeliest order is pushed last: no unknown write, and the earliest end first.
   void expand(const Node& node, std::vector<Node>& stack) const {
     auto [indexes, limit] = candidates(node);
     for (uint32_t index = 0; index < unknown_.size() && unknown_[index].start <= limit; ++index) {
-      if (std::ranges::binary_search(node.placed_unknown, index)) continue;
+      if (std::ranges::binary_search(node.placed_unknown, index) || can_wait(node, index, indexes, limit))
+        continue;
       if (std::optional<State> state = after(unknown_[index], node.state)) {
         stack.push_back({node.next, node.placed, node.placed_unknown, std::move(*state)});
         add(stack.back().placed_unknown, index);
