@@ -76,6 +76,7 @@ class Search {
     link_events();
     const Kept kept = solve(problem_);
     Cut cut{.torn = find_torn(kept)};
+    cut.is_whole = cut.torn.empty();
     for (const auto& [id, commit] : commits_) {
       if (commit.at.is_in(kept)) decided.insert(id);
     }

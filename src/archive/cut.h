@@ -56,6 +56,7 @@ struct Cut {
   // Keys of the transactions that it has only in part, or whose fate was lost. A line of sound streams always
   // has a cut with none of the first kind.
   std::set<Bytes> torn;
+  bool is_whole = true;  // There are none of the first kind.
 };
 
 // `decided` are further decisions, of anchors that are not among these keys or have dropped them.

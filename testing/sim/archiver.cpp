@@ -120,8 +120,8 @@ void one_by_one(size_t count, const std::function<void(size_t)>& work) {
 }
 
 ArchivedKeys keys_of(const archiver::Snapshot& snapshot) {
-  if (!snapshot.cut.torn.empty())
-    throw Violation("broken promise: no cut keeps the floor", Harm::kBrokenRule);
+  // It rightly names a key whose intent has lost its anchor in an accepted loss.
+  if (!snapshot.cut.is_whole) throw Violation("broken promise: no cut keeps the floor", Harm::kBrokenRule);
   ArchivedKeys keys;
   const auto add = [&](std::span<const archiver::Entry> entries) {
     for (const archiver::Entry& entry : entries) {
