@@ -33,10 +33,14 @@ bool View::is_up(uint32_t id) const {
   return found != nullptr && found->up;
 }
 
-bool View::may_be_refilled(Bytes key) const {
-  return std::max(loss.number, losses_accepted) > std::max(losses_to_settle(), losses_settled) &&
-         !is_refilled() && spec.archiving.keeps(key);
+bool View::needs_ghosts() const {
+  // Given-up slots outlast the refill, and only a new index has none.
+  const bool is_over = is_refilled() && blind_loss == losses_accepted;
+  return std::max(loss.number, losses_accepted) > std::max(losses_to_settle(), losses_settled) && !is_over &&
+         !spec.archiving.archivers.empty();
 }
+
+bool View::may_be_refilled(Bytes key) const { return needs_ghosts() && spec.archiving.keeps(key); }
 
 void View::follow(Spec next) {
   for (const ServerSpec& server : spec.servers) {
@@ -69,6 +73,7 @@ void View::follow(Spec next) {
     active = false;
   }
   spec = std::move(next);
+  bars_plain_deletes = needs_ghosts() && !loss.index && !awaits_restore();
 }
 
 bool View::once_had(const std::string& address) const {

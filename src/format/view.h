@@ -110,6 +110,9 @@ struct View {
   uint64_t blind_loss = 0;
   // The count of the last whose given-up slots were dropped, to make room for their restore.
   uint64_t unmarked_loss = 0;
+  // Nothing reads it. Programs of 0.4.0 leave no ghosts, and it keeps them out because they do not know its
+  // tag.
+  bool bars_plain_deletes = false;
   uint32_t last_member = 0;
   ReplayedIds replayed_ids;
 
@@ -174,6 +177,7 @@ struct View {
   // Whether a restore from the archive may yet write the key. It must then keep its slot, as a ghost if need
   // be, or another key's given-up slot could pass for its own.
   bool may_be_refilled(Bytes key) const;
+  bool needs_ghosts() const;  // For any key.
   // Replaces the spec, remembers the addresses that it no longer has, and takes up a new loss.
   void follow(Spec next);
   bool once_had(const std::string& address) const;
@@ -196,6 +200,7 @@ struct View {
     io.tagged(120, log_doublings);
     io.tagged(121, log_shrinks);
     io.tagged(125, read_from);
+    io.tagged(132, bars_plain_deletes);
   }
 };
 

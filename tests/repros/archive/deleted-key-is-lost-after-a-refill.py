@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """Once the archive has been restored, its keys serve while the others await a backup (docs/archive.md).
 
 A cluster with a backup loses two servers' blocks, and the archive is restored. A game then deletes each

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A restore from the archive writes only lost keys, "so no deleted key comes back" (docs/archive.md).
 
 A cluster with a backup loses two servers' blocks. The archive is restored, its keys serve, and swords are

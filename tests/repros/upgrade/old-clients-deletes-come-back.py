@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A restore from the archive brings no deleted key back, also while programs of 0.4.0 are about.
 
 It is `full-refill-undoes-deletes` with a gateway of that release, which spends coupons between accept-loss
