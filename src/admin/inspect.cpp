@@ -274,11 +274,15 @@ class Inspection {
       const ServerReading* server = reading_of(view, copy.member);
       if (server == nullptr) continue;
       Report report;
+      PassWords passes;
       Round round;
-      if (&copy == view.copies.data())
-        round.read(*server->link, Directory(status_.geometry).report(view.shard), mutable_bytes_of(report));
+      if (const Directory directory(status_.geometry); &copy == view.copies.data()) {
+        round.read(*server->link, directory.report(view.shard), mutable_bytes_of(report));
+        round.read(*server->link, PassWords::at(directory, view.shard), mutable_bytes_of(passes));
+      }
       if (co_await round && &copy == view.copies.data()) {
         status_.shards[view.shard].report = report;
+        status_.shards[view.shard].passes = passes;
         if (!status_.is_attended(status_.shards[view.shard])) co_await measure_log(*server->link, view);
       }
       const auto table = co_await read_segments(*server->link, view, copy);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/store.h"
+#include "format/pass_words.h"
 #include "format/report.h"
 #include "format/spec.h"
 #include "format/view.h"
@@ -87,6 +88,7 @@ struct ShardStatus {
   uint64_t stored_bytes = 0;   // From the report, or else all that its segments hold.
   Loss unreadable;             // What accepting its loss now would give up.
   Report report;
+  std::optional<PassWords> passes;  // On its home.
   // By the shards that splits will make of it. Only measure_portions() fills it in.
   std::map<ShardId, Portion> portions;
 

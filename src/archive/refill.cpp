@@ -11,15 +11,19 @@ namespace {
 
 class Inquest {
  public:
-  Inquest(const Snapshot& snapshot, const Line& line, std::span<const View> views)
-      : snapshot_(snapshot), line_(line), views_(views) {
-    for (const View& view : views) {
+  Inquest(const Snapshot& snapshot, const Line& line, const Wish& wish)
+      : snapshot_(snapshot), line_(line), views_(wish.views), passes_(wish.passes) {
+    for (const View& view : views_) {
       if (view.awaits_restore()) emptied_.push_back(view.slice());
     }
   }
 
   std::vector<std::string> run(const ForEach& for_each) {
     std::vector<std::string> tears;
+    if (const std::vector<uint32_t> shards = find_outdated(); !shards.empty()) {
+      tears.push_back(
+          fmt::format("the files of shards {} may lack transactions, which would be left in part", shards));
+    }
     if (emptied_.empty()) return tears;
     for_each(line_.shards.size(), std::bind_front(&Inquest::find_suspects, this));
     if (!suspects_.empty()) for_each(line_.shards.size(), std::bind_front(&Inquest::gather, this));
@@ -66,6 +70,26 @@ class Inquest {
     });
   }
 
+  // Lost blocks held only what had left the log, and a shard that has kept its index knows up to which batch
+  // that was. Files that end earlier would take its lost keys back alone. Nor can they witness another
+  // shard's loss.
+  std::vector<uint32_t> find_outdated() const {
+    std::vector<uint32_t> shards;
+    for (const View& view : views_) {
+      if (view.awaits_restore() || (emptied_.empty() && view.losses_settled == view.losses_accepted))
+        continue;
+      const auto words = passes_.find(view.shard);
+      if (words != passes_.end() && words->second.guarded == 0) continue;
+      const auto saved = words != passes_.end() ? checked(words->second.saved) : std::nullopt;
+      const auto own = std::ranges::find(line_.shards, view.slice(), &Line::Shard::slice);
+      if (!saved || own == line_.shards.end() ||
+          std::max(own->top, snapshot_.shards[own - line_.shards.begin()].value().last().last_whole_pass()) <
+              saved->last_batch)
+        shards.push_back(view.shard);
+    }
+    return shards;
+  }
+
   // Only a survivor's files can show its half of a transaction, and no file says when the loss came. So they
   // count only if its view still lists their stream, which a keeper ends once a batch has waited a second.
   std::vector<uint32_t> find_unwitnessed() const {
@@ -87,6 +111,7 @@ class Inquest {
   const Snapshot& snapshot_;
   const Line& line_;
   std::span<const View> views_;
+  const std::map<ShardId, PassWords>& passes_;
   std::vector<HashSlice> emptied_;
   std::mutex mutex_;
   std::set<std::string, std::less<>> suspects_;
@@ -95,9 +120,9 @@ class Inquest {
 
 }  // namespace
 
-std::vector<std::string> find_tears(const Snapshot& snapshot, const Line& line, std::span<const View> views,
+std::vector<std::string> find_tears(const Snapshot& snapshot, const Line& line, const Wish& wish,
                                     const ForEach& for_each) {
-  return Inquest(snapshot, line, views).run(for_each);
+  return Inquest(snapshot, line, wish).run(for_each);
 }
 
 }  // namespace tessera::archiver

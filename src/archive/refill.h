@@ -1,5 +1,6 @@
-// A shard that has lost its index has also lost the writes that it had not yet sent to the archive. The other
-// shards have gone on, and cannot be taken back, so a refill can only say which transactions that has torn.
+// A shard that has lost its index or blocks may also have lost the writes that it had not yet sent to the
+// archive. The other shards have gone on, and cannot be taken back, so a refill can only say which
+// transactions that has torn.
 #pragma once
 
 #include "archive/snapshot.h"
@@ -7,8 +8,8 @@
 namespace tessera::archiver {
 
 // Sentences for the operator, and none if every transaction is whole. `snapshot` has each key's last state in
-// the streams of that line, and `views` are those of the cluster that is to be refilled.
-std::vector<std::string> find_tears(const Snapshot& snapshot, const Line& line, std::span<const View> views,
+// the streams of that line, and the wish describes the cluster that is to be refilled.
+std::vector<std::string> find_tears(const Snapshot& snapshot, const Line& line, const Wish& wish,
                                     const ForEach& for_each);
 
 }  // namespace tessera::archiver

@@ -57,7 +57,7 @@ class Reading {
       if (!attempt(
               "", [&] { result_.cut_transactions(wish_.latest ? find_past_decisions() : Decided(), wish_); }))
         continue;
-      if (const auto tears = find_tears(result_, line, wish_.views, for_each_); !tears.empty())
+      if (const auto tears = find_tears(result_, line, wish_, for_each_); !tears.empty())
         admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
       result_.warnings.insert(result_.warnings.end(), troubles_.begin(), troubles_.end());
       return std::move(result_);

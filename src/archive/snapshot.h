@@ -4,6 +4,7 @@
 #include <map>
 
 #include "archive/contents.h"
+#include "format/pass_words.h"
 #include "format/view.h"
 
 namespace tessera::archiver {
@@ -20,9 +21,10 @@ struct Wish {
   // Each key's last state counts, whatever the other shards have. That suits a cluster which has lost only
   // some of its keys.
   bool latest = false;
-  std::vector<View> views;          // Of that cluster.
-  KeyFilter wanted;                 // Empty is all.
-  std::vector<std::string> listed;  // The cluster's archivers. The copy of each must be seen.
+  std::vector<View> views;              // Of that cluster.
+  std::map<ShardId, PassWords> passes;  // On those of its homes that answer.
+  KeyFilter wanted;                     // Empty is all.
+  std::vector<std::string> listed;      // The cluster's archivers. The copy of each must be seen.
   // A shard may be much older than `until_ms`, or lack what a silent or damaged copy has.
   bool allows_older = false;
   bool allows_torn = false;  // See Cut::torn.

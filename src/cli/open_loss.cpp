@@ -42,15 +42,21 @@ OpenLoss await_open_loss(const Config& config) {
   };
   uint64_t loss = 0;
   const ClusterStatus status = admin.until(given_up, Waiting().patience(backup::kPatience));
+  std::map<ShardId, PassWords> passes;
   for (const ShardStatus& shard : status.shards) {
+    if (shard.passes) passes[shard.shard] = *shard.passes;
     if (shard.losses_settled < shard.losses_accepted) loss = std::max(loss, shard.losses_accepted);
   }
   const Spec& spec = status.spec;
   const bool took_all = std::ranges::all_of(status.shards, &ShardStatus::awaits_restore);
   const bool has_never_opened = loss == 1 || (took_all && spec.losses_settled == 0 && spec.refill.loss == 0);
-  return {loss,         took_all,
-          spec,         has_never_opened && spec.starts_lost != 0,
-          status.views, std::ranges::max(status.shards, {}, &ShardStatus::losses_accepted).losses_accepted};
+  return {loss,
+          took_all,
+          spec,
+          has_never_opened && spec.starts_lost != 0,
+          status.views,
+          std::ranges::max(status.shards, {}, &ShardStatus::losses_accepted).losses_accepted,
+          std::move(passes)};
 }
 
 void settle_loss(Admin& admin, uint64_t loss) {

@@ -12,6 +12,7 @@ struct OpenLoss {
   bool is_of_new_cluster = false;  // It was created for a restore.
   std::vector<View> views;
   uint64_t last_number = 0;  // Of any loss that a shard has given up, even if it is settled.
+  std::map<ShardId, PassWords> passes;
 
   bool awaits_archive() const { return number > spec.refill.loss; }
 };

@@ -182,6 +182,7 @@ void restore_from(const Flags& flags, Origin& origin) {
   config.client.refills = origin.is_archive() && is_awaited && !flags.overwrite;
   wish.latest = config.client.refills && !loss.took_all;
   if (wish.latest) wish.views = loss.views;
+  wish.passes = loss.passes;
   const Archiving& archiving = loss.spec.archiving;
   if (is_awaited && flags.at.empty() && origin.is_archive_of(loss.spec.geometry.cluster_id)) {
     origin.archive().consult(archiving.archivers, config.client.secret);

@@ -129,6 +129,14 @@ struct Spec {
   // It was created as if it had accepted the loss of all its keys, so that none is absent before a restore.
   uint32_t starts_lost = 0;
 
+  // The archived prefixes, unless keys of some still await a backup. Then it is those that have all their
+  // keys.
+  Prefixes whole_prefixes() const {
+    const bool lacks_some = refill.loss != 0 && !covers(refill.prefixes, archiving.prefixes);
+    return lacks_some ? common_prefixes(refill.prefixes, archiving.prefixes) : archiving.prefixes;
+  }
+  // It tells the streams of such a time from those that follow.
+  uint32_t archives_a_part() const { return whole_prefixes() != archiving.prefixes ? 1 : 0; }
   void start_lost() { losses_accepted = starts_lost = 1; }
   const ServerSpec* find(const std::string& address) const;
   // The entry of a server that answers at one of the listed addresses. That is the address's own, unless the

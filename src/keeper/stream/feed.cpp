@@ -20,6 +20,10 @@ constexpr uint64_t kMostQueuedBytes = 256 * kMiB;
 
 uint64_t bytes_of_batch(const Payload& payload) { return sizeof(BatchHeader) + payload.bytes->size(); }
 
+uint32_t hash_of_prefixes(const Spec& spec) {
+  return spec.archiving.hash_of_prefixes() + spec.archives_a_part();
+}
+
 }  // namespace
 
 Feed::Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<void()> on_receipt)
@@ -27,8 +31,8 @@ Feed::Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<v
       start_(std::move(start)),
       passes_(passes),
       on_receipt_(std::move(on_receipt)),
-      source_{owner.geometry().cluster_id, owner.view().slice(),
-              owner.view().spec.archiving.hash_of_prefixes(), owner.view().losses_accepted},
+      source_{owner.geometry().cluster_id, owner.view().slice(), hash_of_prefixes(owner.view().spec),
+              owner.view().losses_accepted},
       has_base_(flows()),
       receipt_at_(owner.env().now()) {
   connection_.emplace().spawn(run(0ns));
@@ -83,10 +87,10 @@ void Feed::set_stride(archiver::Stride stride) {
 
 void Feed::begin_base() {
   scan_ = std::make_shared<BaseScan>();
-  const Archiving& archiving = owner_.view().spec.archiving;
+  const Spec& spec = owner_.view().spec;
   // The feed ends at the next step if the prefixes have changed.
-  const bool has_label = start_.backup == 0 && archiving.hash_of_prefixes() == source_.prefixes;
-  queue_base(Payload(has_label ? archiver::label_base(archiving.prefixes) : ""), BatchHeader::kBeginsBase);
+  const bool has_label = start_.backup == 0 && hash_of_prefixes(spec) == source_.prefixes;
+  queue_base(Payload(has_label ? archiver::label_base(spec.whole_prefixes()) : ""), BatchHeader::kBeginsBase);
 }
 
 bool Feed::scan_due() const {

@@ -119,6 +119,8 @@ std::string refusal_of_a_refill(Stage& stage, bool both_lose_keys = false) {
               [&] { return stage.view().awaits_restore() && stage.view().active; });
 
   archiver::Wish wish{.latest = true, .views = {stage.view(), stage.views().at(ShardId{1})}};
+  const RegionOffset words = PassWords::at(Directory(stage.view().geometry()), ShardId{1});
+  wish.passes[ShardId{1}] = load<PassWords>(&copy_of(stage, 1).region()[words]);
   if (both_lose_keys) wish.views[1].losses_accepted = loss;
   std::string refusal;
   try {
