@@ -75,15 +75,15 @@ void settle_loss(Admin& admin, uint64_t loss) {
   });
 }
 
-std::optional<Prefixes> left_out_by_backup(Admin& admin, uint64_t loss) {
+std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss) {
   const uint64_t id = admin.spec().geometry.cluster_id;
-  const Refill left_out = archive::decode<Refill>(admin.read_note(left_out_key(id))).value_or(Refill());
-  return left_out.loss == loss ? std::optional(left_out.prefixes) : std::nullopt;
+  const auto part = archive::decode<BackupsPart>(admin.read_note(left_out_key(id)));
+  return part && part->loss == loss ? part : std::nullopt;
 }
 
 Prefixes owed_prefixes(Admin& admin, uint64_t loss) {
   if (admin.read_note(backed_up_key(admin.spec().geometry.cluster_id)).empty()) return {};
-  return left_out_by_backup(admin, loss).value_or(Prefixes{""});
+  return backups_part(admin, loss).value_or(BackupsPart{.left_out = {""}}).left_out;
 }
 
 // Each of the two records its part before it looks for the other's, since they may run side by side.
@@ -100,13 +100,13 @@ bool finish_refill(Admin& admin, Refill done) {
   return true;
 }
 
-bool finish_backups_restore(Admin& admin, const Refill& left_out, bool needs_archive) {
+bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_archive) {
   const uint64_t id = admin.spec().geometry.cluster_id;
-  admin.write_notes({{backed_up_key(id), "yes"}, {left_out_key(id), archive::encode(left_out)}});
+  admin.write_notes({{backed_up_key(id), "yes"}, {left_out_key(id), archive::encode(part)}});
   const Refill done = admin.spec().refill;
-  if (needs_archive && done.loss != left_out.loss) return false;
-  if (!covers(done.loss == left_out.loss ? done.prefixes : Prefixes(), left_out.prefixes)) return false;
-  settle_loss(admin, left_out.loss);
+  if (needs_archive && done.loss != part.loss) return false;
+  if (!covers(done.loss == part.loss ? done.prefixes : Prefixes(), part.left_out)) return false;
+  settle_loss(admin, part.loss);
   return true;
 }
 

@@ -17,6 +17,15 @@ struct OpenLoss {
   bool awaits_archive() const { return number > spec.refill.loss; }
 };
 
+// What a backup's restore has noted in etcd.
+struct BackupsPart {
+  uint64_t loss = 0;
+  Prefixes left_out;
+  int64_t taken_at_ms = 0;
+
+  void fields(auto& io) { io(loss, left_out, taken_at_ms); }
+};
+
 // Its keys take a restore's writes only once their keepers have given them up, which this waits for.
 OpenLoss await_open_loss(const Config& config);
 
@@ -28,8 +37,8 @@ void settle_loss(Admin& admin, uint64_t loss);
 //
 // The archive's keys with those prefixes are back. They serve from now on in any case.
 bool finish_refill(Admin& admin, Refill done);
-// A backup's keys are back, but for those with these prefixes.
-bool finish_backups_restore(Admin& admin, const Refill& left_out, bool needs_archive);
+// A backup's keys are back, but for those that it has left out.
+bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_archive);
 
 constexpr const char* kOthersAwaitBackup =
     "The keys that the archive lacks answer \"lost\" until you restore a backup with --keep-existing, or "
@@ -37,7 +46,7 @@ constexpr const char* kOthersAwaitBackup =
     "them up with `tessera restore --finish`";
 
 // Empty if no backup has been restored since that loss.
-std::optional<Prefixes> left_out_by_backup(Admin& admin, uint64_t loss);
+std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss);
 // The prefixes that no backup has brought back since that loss, although one may have such keys.
 Prefixes owed_prefixes(Admin& admin, uint64_t loss);
 

@@ -139,6 +139,15 @@ bool may_await_an_archive(const Flags& flags, const cli::OpenLoss& loss) {
   return loss.is_of_new_cluster && loss.awaits_archive() && !flags.without_archive;
 }
 
+// Whether an older backup may have written keys of those prefixes, which no client has seen. After an earlier
+// refill the spec knows which are the archive's.
+bool outdates_a_backup(cli::Admin& admin, const cli::OpenLoss& loss, const Origin& archive,
+                       const Prefixes& whole) {
+  const std::optional<cli::BackupsPart> part = cli::backups_part(admin, loss.number);
+  if (loss.spec.refill.loss != 0 || (part && part->taken_at_ms > archive.time_ms())) return false;
+  return loss.is_of_new_cluster || (loss.took_all && part && !covers(part->left_out, whole));
+}
+
 // Once a loss has ended, a key that is in the archive and not in the cluster has been deleted.
 void require_lost_keys(const Flags& flags, const Origin& origin, const cli::OpenLoss& loss) {
   if (!origin.is_archive() || flags.overwrite || !flags.at.empty() || loss.awaits_archive()) return;
@@ -202,9 +211,7 @@ void restore_from(const Flags& flags, Origin& origin) {
     if (!flags.keep_existing && flags.is_whole()) sweep(config.client, "", Sweep::kIdsOfAbsentKeys, is_own);
     if (flags.chooses()) {
       put_back(flags, config, source, whole, left_out, tally);
-    } else if (fills_new_cluster ||
-               (admin && origin.is_archive() && loss.took_all &&
-                !covers(cli::left_out_by_backup(*admin, loss.number).value_or(whole), whole))) {
+    } else if (admin && origin.is_archive() && outdates_a_backup(*admin, loss, origin, whole)) {
       replace_unseen_keys(flags, config.client, source, whole, tally);
     } else {
       restore(config.client, source, flags.threads, flags.overwrite, loss.number != 0, tally);
@@ -222,9 +229,10 @@ void restore_from(const Flags& flags, Origin& origin) {
                   "a loss was accepted while the restore ran. Run it again with --keep-existing");
   }
   const bool has_ended =
-      admin && (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
-                                    : cli::finish_backups_restore(*admin, {loss.number, left_out},
-                                                                  may_await_an_archive(flags, loss)));
+      admin &&
+      (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
+                           : cli::finish_backups_restore(*admin, {loss.number, left_out, origin.time_ms()},
+                                                         may_await_an_archive(flags, loss)));
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
@@ -251,9 +259,9 @@ void finish(const Flags& flags) {
   cli::Admin admin(keeper::require_config_with_etcd());
   const cli::OpenLoss loss = cli::await_open_loss(admin.config());
   if (loss.number == 0) throw Failure(TESSERA_CONFLICT, "nothing awaits a restore");
-  const Prefixes noted = cli::left_out_by_backup(admin, loss.number).value_or(Prefixes());
-  if (!cli::finish_backups_restore(admin, {loss.number, left_to_the_archive(flags, loss, noted)},
-                                   may_await_an_archive(flags, loss))) {
+  cli::BackupsPart part = cli::backups_part(admin, loss.number).value_or(cli::BackupsPart{loss.number});
+  part.left_out = left_to_the_archive(flags, loss, part.left_out);
+  if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, loss))) {
     throw Failure(TESSERA_CONFLICT,
                   "the loss stays open until the archive has been restored with --keep-existing. If there is "
                   "none, or to give its keys up, add --without-archive");
