@@ -22,9 +22,7 @@ An independent test of the operator's tools found six more. Each has a script of
 |---|---|---|
 | `last-releases-backup-keeps-the-archive-out`, `finish-gives-up-a-new-clusters-archive` | No backup of 0.4.0 names its archive, and `--finish` knew of none. | The one above. |
 | `second-cut-keeps-the-archive-out` | A second loss made the cluster count as an old one. | It is new until it has opened. |
-| `old-etcd-keeps-the-archive-out` | An old etcd lacked a prefix, so the backup wrote those keys, and the archive kept them. | A backup also leaves out the prefixes that it has noted. If it has written archived keys all the same, and no client has seen them, the archive replaces them. |
+| `old-etcd-keeps-the-archive-out` | An old etcd lacked a prefix, so the backup wrote those keys, and the archive kept them. | If a backup has written archived keys, and no client has seen them, the archive replaces them. |
 | `repeated-restore-doubles-sold-items`, `cut-in-an-upgrade-doubles-sold-items` | Once the loss had ended, a backup brought back archived keys that synced trades had deleted. | In a cluster that has had a loss, `--keep-existing` goes on leaving them out. A new cluster that archives nothing yet refuses. |
-
-If a prefix has been dropped since the backup, and the backup is restored first, it must be restored again after the archive. It says so.
 
 At first the archive replaced those keys even if the backup was newer, or if an earlier refill had left them to the backup. The same test found that, as `stale-archive-replaces-a-newer-backup` and `archive-deletes-what-a-backup-restored`. A backup's restore now notes its time.

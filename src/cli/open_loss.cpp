@@ -16,6 +16,10 @@ bool is_being_given_up(const ClusterStatus& status) {
   });
 }
 
+std::string dropped_key(Admin& admin) {
+  return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/archiver-dropped";
+}
+
 void record_refill(Admin& admin, const Refill& done) {
   admin.edit([&](Spec& spec) {
     if (done.loss > std::max(spec.losses_settled, spec.refill.loss)) spec.refill = done;
@@ -74,6 +78,12 @@ void settle_loss(Admin& admin, uint64_t loss) {
     return "the keepers are clearing what is still lost";
   });
 }
+
+void note_dropped_archiver(Admin& admin) {
+  admin.write_notes({{dropped_key(admin), std::to_string(admin.look().now_ms)}});
+}
+
+int64_t archiver_dropped_at(Admin& admin) { return std::stoll("0" + admin.read_note(dropped_key(admin))); }
 
 std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss) {
   const uint64_t id = admin.spec().geometry.cluster_id;

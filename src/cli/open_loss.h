@@ -45,6 +45,10 @@ constexpr const char* kOthersAwaitBackup =
     "give "
     "them up with `tessera restore --finish`";
 
+// An archiver that has left the list may have synced writes that no copy from before that time has.
+void note_dropped_archiver(Admin& admin);
+int64_t archiver_dropped_at(Admin& admin);  // In the cluster's Unix milliseconds, or 0.
+
 // Empty if no backup has been restored since that loss.
 std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss);
 // The prefixes that no backup has brought back since that loss, although one may have such keys.

@@ -129,9 +129,7 @@ Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, cons
   if (!loss.awaits_archive()) return spec.refill.prefixes;
   if (spec.refill.loss != 0) return common_prefixes(spec.archiving.prefixes, spec.refill.prefixes);
   // The cluster may be new, or its etcd older than the backup.
-  Prefixes both = spec.archiving.prefixes;
-  both.insert(both.end(), noted.begin(), noted.end());
-  return both;
+  return spec.archiving.archivers.empty() ? noted : spec.archiving.prefixes;
 }
 
 // Nothing tells a new cluster whether the old one had an archive, which may have begun after the backup.
@@ -198,6 +196,12 @@ void restore_from(const Flags& flags, Origin& origin) {
     wish.listed = archiving.archivers;
   }
   origin.verify(wish, flags.part, flags.threads);
+  if (admin && !wish.listed.empty() && !flags.allow_older &&
+      origin.time_ms() < cli::archiver_dropped_at(*admin)) {
+    throw Failure(TESSERA_INVALID,
+                  "the copies are from before an archiver was dropped, so synced writes may be missing, "
+                  "which only `tessera restore --allow-older` accepts");
+  }
 
   const bool fills_new_cluster = admin && loss.is_of_new_cluster && origin.is_archive();
   const Prefixes whole =
