@@ -26,3 +26,4 @@ An independent test of the operator's tools found six more. Each has a script of
 | `repeated-restore-doubles-sold-items`, `cut-in-an-upgrade-doubles-sold-items` | Once the loss had ended, a backup brought back archived keys that synced trades had deleted. | In a cluster that has had a loss, `--keep-existing` goes on leaving them out. A new cluster that archives nothing yet refuses. |
 
 At first the archive replaced those keys even if the backup was newer, or if an earlier refill had left them to the backup. The same test found that, as `stale-archive-replaces-a-newer-backup` and `archive-deletes-what-a-backup-restored`. A backup's restore now notes its time.
+For a while it also left out every prefix that it had noted, even one that was no longer archived, whose keys `--finish` then gave up (`parts-leave-out-a-dropped-prefix`).

@@ -128,8 +128,11 @@ Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, cons
   if (loss.number == 0) return follows_a_loss(flags, loss) ? spec.archiving.prefixes : Prefixes();
   if (!loss.awaits_archive()) return spec.refill.prefixes;
   if (spec.refill.loss != 0) return common_prefixes(spec.archiving.prefixes, spec.refill.prefixes);
-  // The cluster may be new, or its etcd older than the backup.
-  return spec.archiving.archivers.empty() ? noted : spec.archiving.prefixes;
+  // The cluster may be new, or its etcd older than the backup. But a part cannot tell `--finish` what it has
+  // left out.
+  const bool goes_by_backup =
+      spec.archiving.archivers.empty() && (loss.is_of_new_cluster || flags.is_whole());
+  return goes_by_backup ? noted : spec.archiving.prefixes;
 }
 
 // Nothing tells a new cluster whether the old one had an archive, which may have begun after the backup.
