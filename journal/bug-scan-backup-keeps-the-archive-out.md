@@ -27,3 +27,9 @@ An independent test of the operator's tools found six more. Each has a script of
 
 At first the archive replaced those keys even if the backup was newer, or if an earlier refill had left them to the backup. The same test found that, as `stale-archive-replaces-a-newer-backup` and `archive-deletes-what-a-backup-restored`. A backup's restore now notes its time.
 For a while it also left out every prefix that it had noted, even one that was no longer archived, whose keys `--finish` then gave up (`parts-leave-out-a-dropped-prefix`).
+With an old etcd, the archive ended the loss although it lacked a listed prefix, which the backup then left out (`old-etcds-prefix-is-in-neither-restore`). Such a loss now stays open.
+
+## Still open
+
+`etcd-from-before-the-archive-keeps-it-out`: if etcd and the backup are both older than the archive, neither knows of it, and the backup ends the loss. The restore sees just what it would in a cluster that has never had an archive.
+It could only ask every operator for `--without-archive` after every loss, which has not been done. The archive's restore is then refused, and `--overwrite` brings its values back. The script is an expected failure.

@@ -19,11 +19,17 @@ class Inquest {
   }
 
   std::vector<std::string> run(const ForEach& for_each) {
-    std::vector<std::string> tears;
+    std::vector<std::string> tears = ask_after_indexes(for_each);
     if (const std::vector<uint32_t> shards = find_outdated(); !shards.empty()) {
       tears.push_back(
           fmt::format("the files of shards {} may lack transactions, which would be left in part", shards));
     }
+    return tears;
+  }
+
+ private:
+  std::vector<std::string> ask_after_indexes(const ForEach& for_each) {
+    std::vector<std::string> tears;
     if (emptied_.empty()) return tears;
     for_each(line_.shards.size(), std::bind_front(&Inquest::find_suspects, this));
     if (!suspects_.empty()) for_each(line_.shards.size(), std::bind_front(&Inquest::gather, this));
@@ -37,7 +43,6 @@ class Inquest {
     return tears;
   }
 
- private:
   bool is_lost(Bytes key) const {
     const KeyHash hash(key, views_.front().geometry().hash_seed);
     return std::ranges::any_of(

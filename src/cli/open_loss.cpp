@@ -92,7 +92,9 @@ std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss) {
 }
 
 Prefixes owed_prefixes(Admin& admin, uint64_t loss) {
-  if (admin.read_note(backed_up_key(admin.spec().geometry.cluster_id)).empty()) return {};
+  const Spec spec = admin.spec();
+  // If the archive lacks one of these, etcd may be too old to know of the backups.
+  if (admin.read_note(backed_up_key(spec.geometry.cluster_id)).empty()) return spec.archiving.prefixes;
   return backups_part(admin, loss).value_or(BackupsPart{.left_out = {""}}).left_out;
 }
 
