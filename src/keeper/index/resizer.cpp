@@ -73,8 +73,7 @@ IndexSizing::Pressure Resizer::pressure() const {
   if (will_make_room()) return kToGrow;
   const int64_t gain = budget_.gain_by(slots_for(owner_.view(), segments_.totals().keys));
   if (gain <= 0) return kNone;
-  if (owner_.full() || (budget_.spare_bytes() == 0 && !TESSERA_MUTANT(refuse_before_shrinking)))
-    return kToShrink;
+  if (owner_.full() || budget_.spare_bytes() == 0) return kToShrink;
   return storable_bytes(owner_.geometry(), gain) > budget_.spare_bytes() / kHoldCostsOneIn ? kToEndHold
                                                                                            : kNone;
 }

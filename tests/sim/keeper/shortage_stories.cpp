@@ -95,9 +95,8 @@ void large_values_follow_a_load_of_small_keys(Stage& stage) {
   rehash(stage);
   const uint64_t keys = fill_until_refused(stage, client);
   stage.world.run_for(15s);
-  const Report total = stage.await_whole().total;
-  expect(total.live_bytes * 100 >= total.usable_bytes * 97,
-         fmt::format("put {} is refused at {} of {} bytes", keys, total.live_bytes, total.usable_bytes));
+  expect(stage.finish(stage.start(client, putting(item(keys), kValue))).status == TESSERA_FULL,
+         "no put is refused while a smaller index would make room for it");
 }
 
 template <size_t kCopy>
@@ -203,7 +202,8 @@ std::vector<Story> shortage_stories() {
       {"LargeValuesFollowALoadOfSmallKeys",
        large_values_follow_a_load_of_small_keys,
        {.servers = 4, .fold_age_ms = 10, .slots = 256, .log_bytes = 64 * kKiB, .max_segments = 256},
-       {"refuse_before_shrinking"}},
+       {},
+       "no put is refused while a smaller index"},  // oversized-index-refuses-puts
       {"OverwritesOutlastEtcdAfterAHomeIsLost", overwrites_outlast_etcd_after_a_failover<0>, small_table, {}},
       {"OverwritesOutlastEtcdAfterAStandbyIsLost",
        overwrites_outlast_etcd_after_a_failover<1>,
