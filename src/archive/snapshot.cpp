@@ -84,7 +84,7 @@ class Reading {
   }
 
   void admit_older(const std::string& disk, const std::string& what) {
-    if (!wish_.allows_older) throw Refusal(what + ", which only `tessera restore --allow-older` accepts");
+    if (!wish_.allows_older) throw Refusal(what + ", which only `--allow-older` accepts");
     note(disk, what);
   }
 
@@ -227,8 +227,7 @@ class Reading {
       admit_older(disk.name,
                   fmt::format("shard {} is {} s older than {}", uint32_t{shard}, (wanted_ms - time_ms) / 1000,
                               is_past() ? "that time" : "in the latest copy"));
-    } else if (lacks_changes && !is_past() && !wish_.share_a_disk &&
-               !TESSERA_MUTANT(damage_excuses_older_copy)) {
+    } else if (lacks_changes && !is_past() && !TESSERA_MUTANT(damage_excuses_older_copy)) {
       admit_older(disk.name, fmt::format("shard {} lacks the last writes of another copy", uint32_t{shard}));
     }
   }

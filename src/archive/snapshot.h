@@ -28,8 +28,6 @@ struct Wish {
   // A shard may be much older than `until_ms`, or lack what a silent or damaged copy has.
   bool allows_older = false;
   bool allows_torn = false;  // See Cut::torn.
-  // The copies were written side by side on one disk, so what only one of them has was never confirmed.
-  bool share_a_disk = false;
 };
 
 // Calls the function with each number below the count. It may do so on several threads.

@@ -1,6 +1,7 @@
 #include "cli/open_loss.h"
 
 #include "backup/crew.h"
+#include "backup/failure.h"
 #include "cli/progress.h"
 
 namespace tessera::cli {
@@ -20,6 +21,26 @@ std::string dropped_key(Admin& admin) {
   return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/archiver-dropped";
 }
 
+// The keepers may have much to do, so it gives up only once some shard has been without one for long.
+void await_keepers(Admin& admin, const std::function<bool(const ShardStatus&)>& is_pending,
+                   const char* work) {
+  Patience patience = Waiting().patience();
+  patience.progress = [show = patience.progress, heard_at = backup::Clock::now()](
+                          const ClusterStatus& status, const std::string& awaited) mutable {
+    backup::check_interruption();
+    if (status.verdict.status == TESSERA_OK && status.unattended_shards() == 0)
+      heard_at = backup::Clock::now();
+    if (backup::Clock::now() - heard_at > backup::kPatience)
+      throw backup::Failure(TESSERA_UNAVAILABLE,
+                            "stopped waiting for the keepers, which will end the restore when they return");
+    show(status, awaited);
+  };
+  const auto pending = [&](const ClusterStatus& status) {
+    return std::ranges::any_of(status.shards, is_pending) ? std::optional<std::string>(work) : std::nullopt;
+  };
+  admin.until(pending, patience);
+}
+
 void record_refill(Admin& admin, const Refill& done) {
   admin.edit([&](Spec& spec) {
     if (done.loss > std::max(spec.losses_settled, spec.refill.loss)) spec.refill = done;
@@ -28,11 +49,7 @@ void record_refill(Admin& admin, const Refill& done) {
   const auto is_shut = [&](const ShardStatus& shard) {
     return shard.awaits_restore && shard.losses_accepted <= done.loss;
   };
-  Waiting().until(admin, [&](const ClusterStatus& status) -> std::optional<std::string> {
-    backup::check_interruption();
-    if (std::ranges::none_of(status.shards, is_shut)) return {};
-    return "the keepers are opening the shards";
-  });
+  await_keepers(admin, is_shut, "the keepers are opening the shards");
 }
 
 }  // namespace
@@ -72,11 +89,7 @@ void settle_loss(Admin& admin, uint64_t loss) {
   const auto clears = [&](const ShardStatus& shard) {
     return shard.losses_settled < shard.losses_accepted && shard.losses_accepted <= loss;
   };
-  Waiting().until(admin, [&](const ClusterStatus& status) -> std::optional<std::string> {
-    backup::check_interruption();
-    if (std::ranges::none_of(status.shards, clears)) return {};
-    return "the keepers are clearing what is still lost";
-  });
+  await_keepers(admin, clears, "the keepers are clearing what is still lost");
 }
 
 void note_dropped_archiver(Admin& admin) {

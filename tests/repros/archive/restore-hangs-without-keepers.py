@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A restore gives up when the cluster has not answered for 30 s, or when it is interrupted (docs/backup.md).
 
 The keepers crash before a restore's last step, here `restore --finish`, which waits for them to end the
@@ -18,8 +18,9 @@ isolate()
 with ByHand(shards=1, for_restore=True) as cluster:
     if not CONTROL:
         cluster.kill(*cluster.keepers)
-    restore = cluster.start("restore", "--finish")
+    restore = cluster.start("restore", "--finish", "--without-archive")
     time.sleep(3)
+    assert CONTROL or restore.poll() is None
     restore.send_signal(signal.SIGTERM)
     with contextlib.suppress(subprocess.TimeoutExpired):
         restore.wait(40)

@@ -52,7 +52,7 @@ class Player {
   Trader trader_;
 };
 
-constexpr const char* kRefused = "only `tessera restore --allow-older`";
+constexpr const char* kRefused = "only `--allow-older`";
 
 archiver::Line line_of(Stage& stage, ArchiverProcess& archiver) {
   return read_line(archiver.disk, stage.view().geometry().cluster_id).value();
