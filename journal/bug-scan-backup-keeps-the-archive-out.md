@@ -28,6 +28,7 @@ An independent test of the operator's tools found six more. Each has a script of
 At first the archive replaced those keys even if the backup was newer, or if an earlier refill had left them to the backup. The same test found that, as `stale-archive-replaces-a-newer-backup` and `archive-deletes-what-a-backup-restored`. A backup's restore now notes its time.
 For a while it also left out every prefix that it had noted, even one that was no longer archived, whose keys `--finish` then gave up (`parts-leave-out-a-dropped-prefix`).
 With an old etcd, the archive ended the loss although it lacked a listed prefix, which the backup then left out (`old-etcds-prefix-is-in-neither-restore`). Such a loss now stays open.
+In a new cluster, the archive ended the loss between two parts of a backup (`archive-ends-a-restore-in-parts`, seen to fail first). A part there now notes that a backup exists, and so needs etcd.
 
 ## Still open
 

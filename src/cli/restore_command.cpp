@@ -187,6 +187,11 @@ void restore_from(const Flags& flags, Origin& origin) {
   if (is_awaited && flags.is_whole()) admin.emplace(keeper::require_config_with_etcd());
   // They come first, because checking a large file takes a long time.
   check_flags(flags, config, origin, loss);
+  // A new etcd knows of no backup, so the archive's restore would end the loss between two parts.
+  if (loss.is_of_new_cluster && flags.part.count > 1) {
+    cli::Admin(keeper::require_config_with_etcd())
+        .write_notes({{backed_up_key(loss.spec.geometry.cluster_id), "yes"}});
+  }
 
   config.client.last_loss = loss.last_number;
   config.client.refills = origin.is_archive() && is_awaited && !flags.overwrite;
