@@ -7,7 +7,9 @@
 **Cause.** A server lost its say in the time together with its vote, so the three were a majority of five.
 
 **Fix.** A server keeps its say until an operator drains it. That alone would stop every request with an id or an expiry once half of the servers had died one after another, which a group otherwise survives.
-So a minority still tells the time if every server that has a vote answers, and all agree with the machine that asks. To be wrong then, every clock that the caller can consult must be wrong alike.
+So most of the others are enough, if all that answer agree with the machine that asks. To be wrong then, every clock that the caller can consult must be wrong alike.
+
+The first version needed an answer from every voter. But a group's last dead servers keep their votes, and an independent test found that the time then stopped with every clock right. `MostServersDieAndTheRestAgree` now goes that far, and was seen to fail on that version.
 
 **Cost.** If dead servers and wrong clocks together are half, those requests wait until a server is restarted or drained, or the clock is set. With half of the servers dead, a client whose own clock is wrong waits too.
 

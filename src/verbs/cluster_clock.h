@@ -2,9 +2,9 @@
 //
 // Each memory server tells its wall clock when a connection is set up, and in a word that anyone may READ.
 // The time is known only while most of all the cluster's machines agree on it. So no minority can move it,
-// whoever answers first, is cut off or has died. Servers may die one after another until a minority is left,
-// and that tells the time only if all of it agrees with this machine. Between two readings the time advances
-// with this machine's monotonic clock.
+// whoever answers first, is cut off or has died. Servers may die one after another, so the dead are left out
+// while all that answer agree with this machine. Between two readings the time advances with this machine's
+// monotonic clock.
 #pragma once
 
 #include <algorithm>
@@ -100,7 +100,6 @@ class ClusterClock {
   }
   enum class Among : uint8_t { kAllServers, kThoseHeard };
   Count count(Time since, Among among) const;
-  bool are_living_unanimous(Time since) const;
   void note_change();
   // A count takes all readings, so one for each reading would cost the square of their number.
   Range estimate() const {
