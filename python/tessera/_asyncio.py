@@ -19,6 +19,16 @@ P = ParamSpec("P")
 _SPARE_POLL_S = 0.1
 
 
+class _End(asyncio.Future[None]):
+    """A task hears of its cancellation only when it next runs, and the canceller may write before that."""
+
+    on_cancel: Callable[[], None]
+
+    def cancel(self, msg: object = None) -> bool:
+        self.on_cancel()
+        return super().cancel(msg)
+
+
 def _awaited(
     operation: Callable[P, Call[T]]
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
@@ -29,12 +39,13 @@ def _awaited(
         call = operation(*arguments, **keywords)
         pending = Pending(call, tag=[])  # It lists a future for each task that waits.
         try:
-            await self._await_end(self._pump.start(pending))
+            await self._await_end(self._pump.start(pending), lambda: self._pump.note_cancelled(pending))
             return pending.result()
         except Error as error:
             raise for_writer(error) if call.writes() and error is not pending._outcome else error
         finally:
-            if not pending.done() and call.writes():
+            # No call may follow a success, or a signal's error there would pass for the write's own.
+            if pending._outcome is None:
                 self._pump.note_cancelled(pending)
 
     return method
@@ -123,12 +134,13 @@ class AsyncClient(Inspectable):
     def _use(self, action: Callable[[Connection], T]) -> T:
         return self._pump.use(action)
 
-    async def _await_end(self, pending: Pending[Any]) -> None:
+    async def _await_end(self, pending: Pending[Any], on_cancel: Callable[[], None] = lambda: None) -> None:
         self._keep_a_spare_poll()
         if not self._polls_soon:
             self._poll_after(0)
         if not pending.done() or pending in self._pump.ended:
-            pending.tag.append(end := self._loop.create_future())
+            pending.tag.append(end := _End(loop=self._loop))
+            end.on_cancel = on_cancel
             await end
 
     def _keep_a_spare_poll(self) -> None:

@@ -19,9 +19,9 @@ from ._results import Error
 Submit = Callable[[], Error | None]
 """Returns the library's refusal if that is busy, but not after the deadline."""
 
-BEHIND_A_CANCELLED_WRITE = "it follows a cancelled write"  # These stand aside as those of one shard do.
+BEHIND_A_CANCELLED_WRITE = "it follows the cancelled write"  # Each such write has a queue too.
 
-_SHARD = re.compile(rf"shard \d+:|{BEHIND_A_CANCELLED_WRITE}")
+_SHARD = re.compile(rf"shard \d+:|{BEHIND_A_CANCELLED_WRITE} \d+")
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +56,7 @@ class Backlog:
         for queue in (*sorted(filter(None, self._aside.values()), key=lambda each: each[0][0]), self._ready):
             if not self._offer_from(queue):
                 break
+        self._aside = {cause: queue for cause, queue in self._aside.items() if queue}
         while self._deadlines:
             deadline, _, held = self._deadlines[0]
             if held.submit:

@@ -48,7 +48,9 @@ class Connection:
         self.close.atexit = False  # A daemon thread may still be inside a call.
         self.results = (_abi.Result * BATCH_RESULTS)()
         self._next_tag = 0
-        self._writes: dict[int, list[bytes]] = {}  # The keys of those that `run` has in flight, by tag.
+        self._writes: dict[int, _abi.Request] = {}  # Those that `run` has in flight, by tag.
+        # By counter, the interrupted additions that were then not applied. Their callers may not repeat them.
+        self._owed: dict[bytes, int] = {}
         self._in_use = threading.RLock()
         self.waiting: set[object] = set()  # One token for each call that waits for its turn.
         self.timeout: float = self.stats().timeout_ms / 1000
@@ -115,14 +117,18 @@ class Connection:
         self._next_tag += count
         answers: dict[int, T] = {}
         failures: list[Error] = []
+        carried: dict[int, int] = {}  # What each request has taken from `_owed`.
         submitted, progress_at, held_back = 0, time.monotonic(), False
         while len(answers) + len(failures) < count:
             wait_us, pause_at = 0, min(submitted + _SUBMITS_BETWEEN_POLLS, count)
             while submitted < pause_at:
                 request = requests[submitted]
                 request.tag = tag = first_tag + submitted
-                if request.op not in _abi.READS:
-                    self._writes[tag] = request.keys
+                if request.op not in _abi.READS and request.op != _abi.SYNC:
+                    self._writes[tag] = request
+                    if self._owed and request.op in (_abi.COUNTER_ADD, _abi.COUNTER_DELETE):
+                        carried[tag] = carried.get(tag, 0) + (owed := self._owed.pop(request.keys[0], 0))
+                        request.delta += owed
                 waited = time.monotonic() - progress_at
                 refusal = self.submit(request, timeout - waited if held_back else timeout)
                 if refusal:
@@ -133,19 +139,22 @@ class Connection:
                 submitted += 1
                 if refusal:
                     failures.append(refusal)
+                    self._owe(request, refusal.status, carried.get(tag, 0))
             if submitted == count > len(answers) + len(failures):
                 wait_us = SLICE_US
             answered = len(answers)
             for i in range(self.poll(wait_us)):
                 result = self.results[i]
-                self._writes.pop(result.tag, None)
                 index = result.tag - first_tag
                 if index < 0:
+                    self._end_interrupted_write(result)
                     continue
+                self._writes.pop(result.tag, None)
                 if result.status <= Status.CONFLICT:
                     answers[index] = decode(result)
                 else:
                     failures.append(error_of(result.status, result.message))
+                    self._owe(requests[index], result.status, carried.get(result.tag, 0))
             if len(answers) > answered:
                 progress_at = time.monotonic()
         return answers, failures
@@ -154,11 +163,19 @@ class Connection:
         """They have ended as unknown, but the library would let later requests overtake them."""
         while self.stats().in_flight:
             left_us = int((deadline - time.monotonic()) * 1e6)
-            if left_us < 0 or all(map(keys.isdisjoint, self._writes.values())):
+            if left_us < 0 or all(keys.isdisjoint(write.keys) for write in self._writes.values()):
                 return
             for result in self.results[: self.poll(min(left_us, SLICE_US))]:
-                self._writes.pop(result.tag, None)
+                self._end_interrupted_write(result)
         self._writes.clear()  # An interruption can hide a refusal or a result.
+
+    def _end_interrupted_write(self, result: _abi.Result) -> None:
+        if (write := self._writes.pop(result.tag, None)) is not None:
+            self._owe(write, result.status, write.delta)
+
+    def _owe(self, write: _abi.Request, status: int, delta: int) -> None:
+        if delta and write.op == _abi.COUNTER_ADD and status not in (Status.OK, Status.UNKNOWN):
+            self._owed[write.keys[0]] = self._owed.get(write.keys[0], 0) + delta
 
     def poll(self, wait_us: int) -> int:
         """Returns how many of `results` it has filled."""

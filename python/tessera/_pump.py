@@ -130,7 +130,13 @@ class Pump:
 
     def note_cancelled(self, write: Pending[Any]) -> None:
         """To its caller it has ended as unknown, so later requests on its keys must not overtake it."""
-        for key in write._keys() if write in self.unfinished else ():
+        if (
+            write not in self.unfinished
+            or not write._call.writes()
+            or write._call.requests[0].op == _abi.SYNC
+        ):
+            return
+        for key in write._keys():
             self._cancelled.setdefault(key, set()).add(write)
 
     def take_ended(self) -> list[Pending[Any]]:
@@ -194,7 +200,7 @@ class Pump:
         while pending._follows and pending._follows[-1] not in self.unfinished:
             pending._follows.pop()
         if pending._follows and time.monotonic() < self._deadline_of(pending):
-            return Error(Status.BUSY, BEHIND_A_CANCELLED_WRITE)
+            return Error(Status.BUSY, f"{BEHIND_A_CANCELLED_WRITE} {id(pending._follows[-1])}")
         request.tag = self._last_tag = tag = self._last_tag + 1
         self._flights[tag] = flight
         if pending._call.callback:

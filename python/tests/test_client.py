@@ -27,6 +27,7 @@ from tessera import (
     _abi,
     _in_line,
 )
+from tessera import _operations, _pump
 from tessera._connection import Connection
 
 
@@ -480,6 +481,55 @@ def test_an_interrupted_commit_precedes_the_next_write(own_cluster: Path) -> Non
         assert client.multi_get(["position", "bag"]) == [b"shop", b"sword"]
 
 
+def test_the_next_addition_completes_an_interrupted_one(own_cluster: Path) -> None:
+    with Client(own_cluster / "cluster.toml") as client:
+        with frozen(own_cluster):
+            with pytest.raises(ZeroDivisionError):
+                soon(lambda: 1 / 0)
+                client.add_to_counter("kills", 5, timeout=2)
+            with pytest.raises(Error):
+                client.add_to_counter("kills", 100, timeout=2.5)
+        client.add_to_counter("kills", 1)
+        client.add_to_counter("kills", 1)
+        assert client.get_counter("kills") == 7
+
+
+def test_an_abandoned_sync_holds_up_nothing(archived_cluster: Path) -> None:
+    async def play() -> None:
+        async with AsyncClient(archived_cluster / "cluster.toml") as awaited:
+            await awaited.put("bag", "apple")
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(awaited.sync("bag", timeout=60), 0.2)
+            assert await awaited.put("bag", "sword")
+
+    for file in archived_cluster.glob("pids/archiver-*.pid"):
+        freeze(int(file.read_text()))
+    asyncio.run(play())
+    with Client(archived_cluster / "cluster.toml") as client:
+        with pytest.raises(ZeroDivisionError):
+            soon(lambda: 1 / 0)
+            client.sync("bag", timeout=60)
+        assert client.get("bag") == b"sword"
+
+
+def test_a_cancelled_write_holds_up_only_its_own_keys(config: Path) -> None:
+    async def play() -> None:
+        async with AsyncClient(config) as client:
+            # It stands for a write whose shard is silent.
+            stuck = _pump.Pending(_operations.put("h:silent", "old"))
+            client._pump.unfinished.add(stuck)
+            client._pump.note_cancelled(stuck)
+            waiting = asyncio.create_task(client.put("h:silent", "new", timeout=60))
+            save = asyncio.create_task(client.put("h:healthy", "old"))
+            await asyncio.sleep(0)
+            save.cancel()
+            assert await client.put("h:healthy", "new") and not waiting.done()
+            client._pump.unfinished.discard(stuck)
+            assert await waiting
+
+    asyncio.run(play())
+
+
 def test_a_cancelled_commit_precedes_the_next_write(config: Path) -> None:
     async def play() -> None:
         async with AsyncClient(config) as client:
@@ -489,7 +539,6 @@ def test_a_cancelled_commit_precedes_the_next_write(config: Path) -> None:
             )
             await asyncio.sleep(0)
             save.cancel()
-            await asyncio.wait([save])
             await client.put("c:bag", "sword")
             await client.flush()
             assert await client.multi_get(["c:position", "c:bag"]) == [b"shop", b"sword"]
