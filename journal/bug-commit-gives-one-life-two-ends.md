@@ -6,7 +6,7 @@
 
 **Cause.** Each step's life counted from its own write.
 
-**Fix.** An attempt takes the cluster's time once, as it begins. Every life and every lease's term in it counts from then.
+**Fix.** An attempt takes the cluster's time once, before its intents. Every life and every lease's term in it counts from then.
 
 **Cost.** A life begins up to one attempt's length before the commit, as that of a step with an intent always did.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** The script.
+**Tests.** The story `AnEraseFailsBesideAnAddition`, which fails with the mutant `erase_drops_live_additions`, and the script.

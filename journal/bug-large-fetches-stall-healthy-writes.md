@@ -4,10 +4,10 @@
 
 **How it showed.** With 300 deletes of 1 MiB values waiting in a group that was paused but for its home, about half of the client's writes of a large value in the healthy group missed a timeout of 1 s.
 
-**Cause.** By reading, all shards share one line for memory, and a write keeps its share while it waits for standbys.
+**Cause.** All shards shared one line for memory, and a write keeps its share while it waits for standbys.
 
-**Fix.** None yet. The bug that the line fixed was worse.
+**Fix.** Each group has a line of its own, with an equal part of the limit.
 
-**Cost.** None.
+**Cost.** Large writes that all go to one of several groups have less room. Each group may always fetch one record, so a very small limit can be passed by that much.
 
-**Tests.** The script, as an expected failure.
+**Tests.** The story `LargeFetchesWaitForASilentGroup`, which fails with the mutant `one_line_for_fetches`, and the script.

@@ -10,7 +10,7 @@
 
 **Cost.** A transaction writes most keys twice, and a snapshot reads them twice. Such a command also runs alone on its connection, so pipelined `MGET`s no longer overlap.
 These are single runs of redis-benchmark, with the cluster and the gateway on four cores of a busy machine. The writes did not yet [weigh their values](bug-del-of-large-values-never-ends.md).
-Readers of keys that keep changing take turns, which is the open bug `busy-mgets-time-out`.
+Readers of keys that keep changing take turns, which caused `busy-mgets-time-out`.
 
 | commands a second | key by key | atomic |
 |---|---|---|

@@ -10,4 +10,4 @@
 
 **Cost.** A transaction may wait 3 ms at an expiry.
 
-**Tests.** The script.
+**Tests.** The story `ARivalExpiresOneOfTwoKeysFirst`, which fails with the mutant `rivals_clock_is_exact`, and the script.

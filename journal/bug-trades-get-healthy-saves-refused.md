@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** The script.
+**Tests.** The story `TradesWaitForASilentGroup`, which fails with the mutant `steps_stay_charged`, and the script.

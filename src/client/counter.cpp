@@ -34,6 +34,7 @@ std::optional<CounterPart> part_in(bool present, Bytes value) {
 // again.
 tessera_action erase_part(void* context, tessera_item* item) {
   std::optional<CounterPart> part = part_in(item->present != 0, bytes(item->value));
+  if (!part && !TESSERA_MUTANT(erase_takes_any_key)) return TESSERA_KEEP;
   if (!part || TESSERA_MUTANT(erase_drops_tags)) return TESSERA_REMOVE;
   int64_t ends_at_ms = 0;
   for (const CounterPart::Tag& tag : part->tags) ends_at_ms = std::max(ends_at_ms, tag.ends_at_ms);
@@ -257,7 +258,9 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
     if (own == tallies_.end() || TESSERA_MUTANT(erase_spares_tally)) return;
     for (Addition& addition : own->second.additions) addition.delta = goes(addition) ? 0 : addition.delta;
   };
-  drop_additions([](const Addition& addition) { return !addition.request; });
+  drop_additions([](const Addition& addition) {
+    return !addition.request || TESSERA_MUTANT(erase_drops_live_additions);
+  });
   Countdown countdown{kParts, Signal(env_)};
   std::vector<Errand> parts(kParts, {&countdown});
   std::string value;  // Each plan copies it at once.
@@ -267,11 +270,12 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
     write->update = erase_part;
     write->update_context = &value;
     write->keeps_expiry = true;
+    write->only_empties = true;
     engine_.start(std::move(write));
   }
   co_await countdown.zero.wait();
   const auto failed =
-      std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_ABSENT; });
+      std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_CONFLICT; });
   if (failed != parts.end()) co_return answer(std::move(request), {TESSERA_UNKNOWN, failed->cause.message});
   drop_additions([&](const Addition& addition) { return addition.submitted < request->submitted; });
   const std::string part = key_of_part(request->key(), 0);

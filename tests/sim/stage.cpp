@@ -18,7 +18,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .m = cast.m,
                           .shards = cast.shards,
                           .lease_ms = cast.lease_ms,
-                          .max_value_bytes = 600,
+                          .max_value_bytes = cast.max_value_bytes,
                           .max_request_ids = 4,
                           .view_bytes = cast.view_bytes,
                           .max_segments = cast.max_segments,

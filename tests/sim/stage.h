@@ -21,6 +21,7 @@ class Stage : public Cluster {
     uint32_t slots = 64;
     uint32_t log_bytes = 16 * kKiB;
     uint32_t log_unit_bytes = 512;
+    uint32_t max_value_bytes = 600;
     const char* racks = nullptr;  // A letter for each server.
     uint32_t groups = 1;          // With equal shares of the servers.
     uint32_t shards = 1;

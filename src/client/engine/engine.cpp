@@ -188,6 +188,21 @@ void Engine::park(Row& row) {
   if (!std::exchange(lot.watched, true)) spawn(watch_lot(lot, party.shard_number));
 }
 
+MemoryLine* Engine::admit_fetch(Row& write, uint64_t bytes) {
+  const View& view = write.party().shard->view();
+  const std::vector<uint32_t>& groups = view.spec.shard_groups;
+  const uint64_t share = cluster_.settings().max_in_flight_bytes / (std::ranges::max(groups) + 1);
+  MemoryLine& line =
+      write_memory_.try_emplace(TESSERA_MUTANT(one_line_for_fetches) ? 0 : groups[view.shard], share)
+          .first->second;
+  line.set_limit(share);
+  return line.admit(write, bytes) ? &line : nullptr;
+}
+
+void Engine::wake_fetches() {
+  for (auto& [group, line] : write_memory_) line.wake();
+}
+
 // Thousands of rows may wait for one shard. They sleep, and this one coroutine looks out for them all.
 Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
   for (uint32_t setbacks = 0; !lot.parked.empty();) {
@@ -222,7 +237,7 @@ void Engine::watch() {
   const Time now = env_.now();
   if (now >= next_deadline_) expire_rows(now);
   gets_.note_results_taken();
-  write_memory_.wake();
+  wake_fetches();
   cluster_.look_if_stalled();
   cluster_.call_every_roll(now);
   const Duration interval = budget_.is_resting() ? 8 * kWatchInterval : kWatchInterval;

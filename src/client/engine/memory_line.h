@@ -12,6 +12,7 @@ class MemoryLine {
   // Whether the row may fetch so many bytes now. If not, it waits until wake() resumes it.
   // `kept_bytes` count against the limit too.
   bool admit(Row& row, uint64_t bytes, uint64_t kept_bytes = 0);
+  void set_limit(uint64_t limit) { limit_ = limit; }
   void release(uint64_t bytes) { fetched_bytes_ -= bytes; }
   bool has_waiters() const { return !waiting_.empty(); }
   void wake(uint64_t kept_bytes = 0);

@@ -10,6 +10,8 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kBetweenLooksAtALostKey = 500ms;
+
 constexpr Cause kInterrupted{kAborted, "a fault interrupted the transaction"};
 constexpr Cause kUnknownCommit{TESSERA_UNKNOWN,
                                "a fault interrupted the commit, and it may have been applied"};
@@ -25,6 +27,15 @@ constexpr Cause kOnlyIdArchived{TESSERA_INVALID,
 constexpr Cause kPrefixesChanged{kAborted, "the archive's prefixes have changed"};
 
 bool is_check(const Step& step) { return step.reads() && step.request->condition == TESSERA_IF_VERSION; }
+
+// Such a life must not begin before the test, which may wait for long. So the key is locked first.
+bool begins_a_life_on_a_test(const Step& step) {
+  const Submission& request = *step.request;
+  const bool tests = request.op == TESSERA_PUT
+                         ? request.condition == TESSERA_IF_ABSENT || request.condition == TESSERA_IF_PRESENT
+                         : request.op != TESSERA_LEASE || request.delta == 0;
+  return request.expiry_is_relative && tests && !TESSERA_MUTANT(life_from_before_the_test);
+}
 
 // A ticket must end with the commit, so the step must be sure to change the version.
 bool gives_ticket(const Step& step) {
@@ -47,31 +58,41 @@ Task<Cause> Transaction::attempt_steps() {
     begin_attempt(anchor, {}, false);
     co_return co_await commit(Role::kAlone);
   }
-  std::optional time = ClusterTime{};
-  if (std::ranges::any_of(steps_, [](const Step& step) { return step.request->expiry_is_relative; }))
-    time = co_await resolver_.await_time(deadline_);
-  if (!time) co_return kNoTime;
   if (!may_anchor(anchor) && !co_await await_anchor(anchor)) co_return refuse(anchor, kNoAnswer);
   Indexes intents;
   Indexes checks;
+  Indexes locks;
   for (size_t index = 0; index < steps_.size(); ++index) {
-    if (index != anchor) (is_check(steps_[index]) ? checks : intents).push_back(index);
+    const Step& step = steps_[index];
+    if (index != anchor)
+      (is_check(step) ? checks : begins_a_life_on_a_test(step) ? locks : intents).push_back(index);
   }
   // The keys are checked before the commit, and nobody may read the others in between.
   const bool hides = (!checks.empty() && !TESSERA_MUTANT(checks_hide_nothing)) || may_outlast_a_value();
   // A ticket that has been fenced stays so.
   const bool has_ticket = gives_ticket(*chosen) && !hides && endings_ == 0 && may_skip_lock(anchor);
   begin_attempt(anchor, has_ticket ? word_of(chosen->request->version) : Word{}, hides);
-  current_.attempt.lives_from_ms = time->latest_ms;
 
   Cause cause;
   const auto goes_on = [&] { return cause.status == TESSERA_OK && !repeated_; };
   if (!has_ticket) cause = co_await lock_anchor();
+  if (std::ranges::any_of(steps_, [](const Step& step) { return step.request->expiry_is_relative; })) {
+    if (goes_on()) cause = co_await send(Role::kLock, locks);
+    if (goes_on()) cause = co_await begin_lives();
+    if (goes_on()) cause = co_await send(Role::kRewrite, std::move(locks));
+  }
   if (goes_on()) cause = co_await send(Role::kIntent, std::move(intents));
   if (goes_on() && !checks.empty() && !TESSERA_MUTANT(commit_unchecked))
     cause = co_await check(std::move(checks), holder());
   if (goes_on()) cause = co_await commit(Role::kCommit);
   co_return cause;
+}
+
+Task<Cause> Transaction::begin_lives() {
+  const std::optional<ClusterTime> time = co_await resolver_.await_time(deadline_);
+  if (!time) co_return kNoTime;
+  current_.attempt.lives_from_ms = time->latest_ms;
+  co_return Cause{};
 }
 
 // For keys that change too often to be read and then tested. It locks them all, and reads each as it does so.
@@ -393,7 +414,12 @@ Task<Fate> Transaction::learn_fate(const Try& left) {
     if (cause.status == TESSERA_OK && fate == Fate::kGone)
       cause = co_await resolver_.judge_absence(left.attempt.terms, deadline, fate);
     if (cause.status == TESSERA_OK) co_return fate;
-    if (cause.status != TESSERA_UNAVAILABLE && cause.status != TESSERA_UNKNOWN) co_return Fate::kLost;
+    if (cause.status == TESSERA_UNAVAILABLE || cause.status == TESSERA_UNKNOWN) continue;
+    if (cause.status != TESSERA_LOST || TESSERA_MUTANT(passing_loss_ends_doubt)) co_return Fate::kLost;
+    // Until the loss has been accepted, its servers may only be paused.
+    co_await resolver_.judge_absence(left.attempt.terms, deadline, fate);
+    if (fate == Fate::kLost) co_return fate;
+    co_await sleep_for(host_.env, kBetweenLooksAtALostKey);
   }
 }
 

@@ -1,6 +1,9 @@
 // How transactions use the single-key engine: they start gets or writes side by side, and wait for them all.
 #pragma once
 
+#include <list>
+#include <map>
+
 #include "base/check.h"
 #include "client/engine/engine.h"
 #include "client/transaction/pace.h"
@@ -9,6 +12,8 @@
 
 namespace tessera {
 
+class Transaction;
+
 // What all of a client's transactions share.
 struct Host {
   Engine& engine;
@@ -16,6 +21,8 @@ struct Host {
   Env& env = cluster.env();
   Patience patience;
   Pace pace{env};
+  uint64_t submitted = 0;                                      // How many transactions have been.
+  std::map<uint64_t, std::list<Transaction*>> snapshot_lines;  // By a hash of their keys. See snapshots.cpp.
 
   // An estimate, on which only progress may rest.
   int64_t time_ms(Time at) const { return cluster.peers().sender().cluster_ms(at); }

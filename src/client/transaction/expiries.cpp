@@ -11,6 +11,10 @@ namespace {
 constexpr int64_t kNever = INT64_MAX;
 constexpr Cause kExpiring{kAborted, "a value that the transaction had tested was expiring"};
 
+bool may_have_passed(int64_t expiry_ms, ClusterTime now) {
+  return expiry_ms <= now.latest_ms + (TESSERA_MUTANT(rivals_clock_is_exact) ? 0 : kClockRoundingMs);
+}
+
 }  // namespace
 
 // Of the values and marks on which the steps' latest outcomes rest.
@@ -34,7 +38,7 @@ Task<Cause> Transaction::check_expiries() {
   if (first_expiry_ms() == kNever) co_return Cause{};
   const std::optional<ClusterTime> time = co_await resolver_.await_time(deadline_);
   if (!time) co_return kNoTime;
-  if (first_expiry_ms() <= time->latest_ms + kClockRoundingMs) {
+  if (may_have_passed(first_expiry_ms(), *time)) {
     TESSERA_PROBE("value expired under an intent");
     co_return kExpiring;
   }
@@ -46,8 +50,7 @@ Task<> Transaction::await_doubtful_expiry() {
   const Time now = host_.env.now();
   const int64_t first_ms = first_expiry_ms();
   const auto time = first_ms != kNever ? host_.cluster.time().at(now, now) : std::nullopt;
-  if (time && time->earliest_ms < first_ms && first_ms <= time->latest_ms + kClockRoundingMs &&
-      now < deadline_)
+  if (time && time->earliest_ms < first_ms && may_have_passed(first_ms, *time) && now < deadline_)
     co_await sleep_for(host_.env, std::min<Duration>((first_ms - time->earliest_ms) * 1ms, deadline_ - now));
 }
 

@@ -78,6 +78,10 @@ Task<> Resolver::read_past(Bytes key, Sight seen, Waiter waiter, Reading& readin
         gone = intent->id;
         continue;
       }
+      // By now a value that the attempt has tested may have expired, and its commit may still be on its way.
+      if (fate == Fate::kOpen && intent->changes && is_old(intent->began_ms) && takes_writes(key) &&
+          takes_writes(intent->anchor) && !TESSERA_MUTANT(get_passes_old_intent))
+        fate = Fate::kChecking;
       if (fate == Fate::kCommitted && intent->changes && !TESSERA_MUTANT(get_ignores_decision))
         read_new_value(*intent, reading);
     }
@@ -87,6 +91,12 @@ Task<> Resolver::read_past(Bytes key, Sight seen, Waiter waiter, Reading& readin
     if (cause.status != TESSERA_OK) reading = {cause};
     if (cause.status != TESSERA_OK || stands) co_return;
   }
+}
+
+// Gets must go on while it does not, as in a pause or with no keeper.
+bool Resolver::takes_writes(Bytes key) const {
+  Shard* shard = host_.shard_of(host_.hash_of(key));
+  return shard != nullptr && shard->route(host_.cluster.moment(), Use::kWrite) != nullptr;
 }
 
 // As much of the fate of an intent on the key as a get needs.
@@ -261,11 +271,13 @@ Task<Cause> Resolver::sweep(Bytes key, Time deadline, Duration age) {
   co_return failure;
 }
 
+bool Resolver::is_old(int64_t time_ms) const {
+  return std::abs(host_.time_ms(host_.env.now()) - time_ms) >= kAbandonedAfterMs;
+}
+
 bool Resolver::is_abandoned(const Guard& guard) const {
-  const int64_t now_ms = host_.time_ms(host_.env.now());
-  const auto is_old = [now_ms](int64_t time_ms) { return std::abs(now_ms - time_ms) >= kAbandonedAfterMs; };
   return (guard.intent && is_old(guard.intent->began_ms)) ||
-         std::ranges::any_of(guard.decisions, is_old, &Decision::made_ms);
+         std::ranges::any_of(guard.decisions, [this](const Decision& each) { return is_old(each.made_ms); });
 }
 
 void Resolver::start_sweep(Bytes key) {

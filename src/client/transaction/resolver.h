@@ -58,6 +58,8 @@ class Resolver {
   Task<Cause> look_at_anchor(const Intent& intent, Time deadline, Fate& fate);
   Task<Cause> write(Bytes key, Role role, const Intent& terms, Time deadline, Finding& finding);
   Task<Cause> await_end(Bytes key, const Intent& intent, Waiter waiter, Fate& fate);
+  bool takes_writes(Bytes key) const;
+  bool is_old(int64_t time_ms) const;
   bool is_abandoned(const Guard& guard) const;
   Task<> run_sweep(std::set<std::string, std::less<>>::iterator key);
 

@@ -51,9 +51,12 @@ Transaction::Transaction(Host& host, Resolver& resolver, TransactionQueue& queue
 
 Task<> Transaction::run() {
   // From here on it may wait for one shard, and must not count against the logs of the others.
-  for (Step& step : steps_) host_.engine.budget().release(*step.request);
+  for (Step& step : steps_) {
+    if (!TESSERA_MUTANT(steps_stay_charged)) host_.engine.budget().release(*step.request);
+  }
   standing_.count_age_from(request_->submitted);
   Cause cause = co_await decide();
+  leave_equal_snapshots(cause.status == TESSERA_OK);
   const bool in_doubt = !current_.committed;
   const bool committed = current_.committed == true;
   end_turn();
@@ -85,6 +88,10 @@ Task<Cause> Transaction::decide() {
   if (cause.status != TESSERA_OK) co_return cause;
 
   for (bool waits = has_rival();; waits = true) {
+    join_equal_snapshots();
+    if (follows_a_snapshot()) {
+      if (const std::optional<Cause> shared = co_await await_equal_snapshots()) co_return *shared;
+    }
     cause = waits ? co_await await_turn() : Cause{};
     if (cause.status == TESSERA_OK) {
       begin_turn();
@@ -147,6 +154,7 @@ Task<Cause> Transaction::look_for_id(Cause cause) {
 
 Task<Cause> Transaction::attempt() {
   verdict_ = TESSERA_WRITE;
+  last_before_attempt_ = host_.submitted;
   // A full cluster takes no locks, and must still serve snapshots and deletes.
   const auto is_full = [this](const Step& step) {
     const Shard* shard = host_.shard_of(step.hash());
@@ -252,6 +260,9 @@ void Transaction::reset_steps() {
 // Shows the function what the steps have read, and turns them into its changes. Unless the keys are locked,
 // each gets the condition that it is still as it was read.
 Cause Transaction::call_function(ClusterTime time, bool locked) {
+  // The reads may have waited for long, and a life must not begin before them.
+  time.latest_ms =
+      std::max(time.latest_ms, host_.cluster.peers().sender().clock().latest_unix_ms(host_.env.now()));
   PooledVector<tessera_item> items;
   PooledVector<tessera_item*> pointers;
   items.reserve(steps_.size());

@@ -46,6 +46,11 @@ class Transaction : public Pooled {
     std::optional<bool> committed = false;  // Empty while that is unknown.
   };
 
+  struct PlaceInLine {
+    uint64_t name;
+    std::list<Transaction*>::iterator place;
+  };
+
   // transaction.cpp: what to try, and what to answer.
   Task<Cause> decide();
   Task<Cause> settle_abandoned_records();
@@ -76,6 +81,13 @@ class Transaction : public Pooled {
   Task<> clear_for(size_t index, Waiter waiter, Cause& failure);
   Waiter holder() const { return {deadline_, standing_.priority()}; }
 
+  // snapshots.cpp: snapshots of the same busy keys.
+  void join_equal_snapshots();
+  bool follows_a_snapshot() const;
+  Task<std::optional<Cause>> await_equal_snapshots();
+  bool adopt_snapshot(const Transaction& other);
+  void leave_equal_snapshots(bool has_read);
+
   // expiries.cpp: values that expire meanwhile.
   int64_t first_expiry_ms() const;
   bool may_outlast_a_value();
@@ -84,6 +96,7 @@ class Transaction : public Pooled {
 
   // attempt.cpp: one attempt to commit.
   Task<Cause> attempt_steps();
+  Task<Cause> begin_lives();
   Task<Cause> attempt_under_locks();
   bool may_anchor(size_t index) const;
   bool may_skip_lock(size_t anchor) const;
@@ -126,6 +139,11 @@ class Transaction : public Pooled {
   int lost_races_ = 0;                      // How often keys that it had read without locks have changed.
   int endings_ = 0;                         // How often another client or a fault has ended an attempt.
   std::optional<size_t> obstacle_;          // The step that stopped the latest attempt.
+
+  const uint64_t number_ = ++host_.submitted;
+  uint64_t last_before_attempt_ = 0;  // The number of the last that was submitted before its latest attempt.
+  std::optional<PlaceInLine> line_;
+  Signal line_moved_{host_.env};
 
   Try current_;
   int untidy_ = 0;  // How many attempts are being tidied up.

@@ -37,7 +37,8 @@ void Write::read_current(bool claims) {
 bool Write::reserve_memory(uint64_t bytes) {
   if (bytes <= admitted_bytes_) return true;
   release_memory();
-  if (engine().admit_fetch(*this, bytes)) {
+  if (MemoryLine* line = engine().admit_fetch(*this, bytes)) {
+    admitted_by_ = line;
     admitted_bytes_ = static_cast<uint32_t>(bytes);
     return true;
   }
@@ -48,7 +49,7 @@ bool Write::reserve_memory(uint64_t bytes) {
 }
 
 void Write::release_memory() {
-  if (admitted_bytes_ != 0) engine().release_fetch(std::exchange(admitted_bytes_, 0));
+  if (admitted_bytes_ != 0) engine().release_fetch(*admitted_by_, std::exchange(admitted_bytes_, 0));
 }
 
 void Write::after_update_claim() {

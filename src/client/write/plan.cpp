@@ -243,11 +243,13 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   next = state_;
   if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, start_of_life(request));
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
-  if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms)) next = {};
+  const bool has_no_life = !request.keeps_expiry && request.expiry_is_relative && request.expires_at_ms <= 0;
+  if (!next.present || has_no_life || (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms))
+    next = {};
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
   // id would grow the record, though. The release of a lease only shortens it.
   const bool is_holder = op_of(request) == TESSERA_LEASE && request.delta != 0;
-  if (next.present && given_.memory_full && !is_holder &&
+  if (next.present && given_.memory_full && !is_holder && !request.only_empties &&
       (!state_.present || op_of(request) == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
   // A value that has already expired stores nothing but its request id, which would still take a record.

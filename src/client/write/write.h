@@ -12,6 +12,7 @@
 //   outbid.cpp     how to keep an earlier record from ever being applied
 #pragma once
 
+#include "client/engine/memory_line.h"
 #include "client/engine/row.h"
 #include "client/policy/contention.h"
 #include "client/read/expiry.h"
@@ -290,6 +291,7 @@ class Write final : public Row {
   AbandonedRecords::Reservation note_;  // Made before the first record, and kept until the write ends.
   Buffer data_;                         // It holds the key.
   List<Submission> queued_;
+  MemoryLine* admitted_by_ = nullptr;
 };
 
 }  // namespace tessera

@@ -1,5 +1,7 @@
 #include "keeper/compaction/expiry.h"
 
+#include "format/guard.h"
+
 namespace tessera {
 namespace {
 
@@ -71,6 +73,9 @@ Task<bool> ExpirySweeper::reap_more() {
     if (!record) continue;
     if (record->expired(std::max(wall_ms, counted_at_ms_.value_or(0)))) {
       expired.push_back({slots[i], *record});
+    } else if (is_pending(*record)) {
+      reaper_.leftovers().note(slots[i], record->key);
+      state.note_expiry(wall_ms + Leftovers::kNamedAgainAfterMs, 1, wall_ms);
     } else if (record->expires_at_ms != 0) {
       state.note_expiry(record->expires_at_ms, records[i].bytes.size(), wall_ms);
     }

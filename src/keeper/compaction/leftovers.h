@@ -3,6 +3,9 @@
 //
 // A fold or a cleaning names each pending record that it moves. If that is still its key's record some
 // seconds later, the keeper gets the key as a client, and so does what any reader would do.
+//
+// A keeper may end first, or have too many. So the record's segment also counts a byte as expiring soon. The
+// census keeps that, and the sweep for expired keys then names the record again.
 #pragma once
 
 #include <deque>
@@ -13,6 +16,8 @@ namespace tessera {
 
 class Leftovers {
  public:
+  static constexpr int64_t kNamedAgainAfterMs = 30'000;
+
   explicit Leftovers(ShardOwner& owner) : owner_(owner) {}
 
   void note(SlotAt seen, Bytes key);

@@ -16,7 +16,8 @@ Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> ca
 
 void StripeWriter::note_record(ShardOwner& on, const Record& record, SlotAt slot, Move& move) {
   move.expires_at_ms = record.expires_at_ms;
-  if (is_pending(record)) pending_.emplace_back(slot, record.key);
+  move.is_pending = is_pending(record);
+  if (move.is_pending) pending_.emplace_back(slot, record.key);
   if (move.from_log)
     move.deed = Deed::for_slot(KeyHash(record.key, on.geometry().hash_seed).identity(), slot.slot);
 }
@@ -275,6 +276,8 @@ void StripeWriter::give_addresses(const SegmentTail::Run& run, std::span<Move> m
       owner_.geometry(), {state.segment.id, run.first * state.segment.stripe_bytes(owner_.geometry())});
   for (Move& move : moves) {
     if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
+    if (move.is_pending && !TESSERA_MUTANT(keeper_forgets_intents))
+      state.note_expiry(wall_ms + Leftovers::kNamedAgainAfterMs, 1, wall_ms);
     move.new_address = std::exchange(next, next + move.bytes.size());
   }
 }

@@ -60,6 +60,7 @@ class StripeWriter {
     RecordAddress new_address{};
     bool dropped = false;  // It stays in the log, or its key has been deleted.
     uint8_t slice = 0;     // See label_for().
+    bool is_pending = false;
     Deed deed;
   };
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """While one group is silent, a client's writes to a healthy group go on (docs/promises.md).
 
 One group is paused but for its home. A client with the default limits then deletes 300 values of 1 MiB

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """MGETs of keys that others keep raising are answered, in a healthy cluster.
 
 Eight clients raise a hundred scores, and 500 others each read all of them with one MGET at a time. An MGET

@@ -320,6 +320,113 @@ void a_batch_is_refused_after_an_unknown_put(Stage& stage) {
   expect(owner.get("other") == "old", "the put does not run after the refusal");
 }
 
+void a_counter_is_erased_beside_another_kind_of_key(Stage& stage) {
+  Trader game(stage);
+  game.call(step(TESSERA_PUT, "player#7", "a sword"));
+  expect(game.call(step(TESSERA_COUNTER_DELETE, "player")).status == TESSERA_OK, "the counter is erased");
+  expect(game.get("player#7") == "a sword", "a key that only has the name of a part stays");
+}
+
+tessera_request adding(int64_t delta) {
+  tessera_request add = step(TESSERA_COUNTER_ADD, "kills");
+  add.delta = delta;
+  return add;
+}
+
+void a_counter_is_erased_in_a_full_cluster(Stage& stage) {
+  Trader game(stage);
+  game.call(adding(7));
+  const std::string value(600, 'v');
+  for (int keys = 0; game.call(step(TESSERA_PUT, std::to_string(keys), value)).status != TESSERA_FULL;)
+    ++keys;
+  expect(game.call(step(TESSERA_COUNTER_DELETE, "kills")).status == TESSERA_OK,
+         "a full cluster takes an erase");
+  expect(game.call(step(TESSERA_COUNTER_GET, "kills")).value.empty(), "the counter is empty");
+}
+
+void an_erase_fails_beside_an_addition(Stage& stage) {
+  Trader game(stage);
+  game.call(adding(100));
+  game.freeze();
+  const auto addition = game.submit(adding(5));
+  stage.world.run_for(1ms);
+  tessera_request erase = step(TESSERA_COUNTER_DELETE, "kills");
+  erase.timeout_ms = 100;
+  expect(game.call(erase).status == TESSERA_UNKNOWN, "the story's erase runs out of time");
+  stage.world.run_for(100ms);
+  game.thaw();
+  expect(stage.finish(addition).status == TESSERA_OK, "the addition is applied");
+  expect(game.call(step(TESSERA_COUNTER_GET, "kills")).value == "105", "it is counted");
+}
+
+// Each has a large step in the healthy shard, and waits for the other before it gets that far.
+void trades_wait_for_a_silent_group(Stage& stage) {
+  ClientProcess& game = stage.open_client({.silence = 10s, .burst_bytes = 4 * kKiB});
+  const std::string save = key_in(stage, 0, "save");
+  for (const uint32_t shard : {0, 1}) stage.put(game, key_in(stage, shard, "warm"), "up");
+  const auto accepts = [&](const tessera_request& request) {
+    return game.offer_raw(request, [](const tessera_result&) {});
+  };
+  stage.hold(game, copy_of(stage, 1));
+  const std::string bag(500, 'b');
+  for (int trade = 0; trade < 50; ++trade) {
+    const std::string name = fmt::format("bag{}.", trade);
+    const std::array keys{key_in(stage, 1, name), key_in(stage, 0, name)};
+    const Steps steps{step(TESSERA_INCREMENT, keys[0]), step(TESSERA_PUT, keys[1], bag)};
+    accepts({.size = sizeof(tessera_request),
+             .op = TESSERA_TRANSACTION,
+             .steps = steps.data(),
+             .step_count = steps.size()});
+    stage.world.run_for(5ms);
+    expect(accepts(step(TESSERA_PUT, save, "v")), "the healthy shard takes a save");
+  }
+  game.kill();
+}
+
+// The anchor's copies are paused for so long that its keys answer "lost".
+void an_unknown_commits_anchor_is_lost_for_a_while(Stage& stage) {
+  Trader owner(stage, {.silence = 1s});
+  const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other"), key_in(stage, 1, "third")};
+  owner.prepare({keys[2]});
+  const auto answer = owner.submit(owner.prepare({keys[0], keys[1]}), kHasty);
+  stage.await("the other key has an intent", [&] { return has_guard(stage, 1); });
+  stage.hold(stage.standby(), owner);
+  expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the story's commit ends as unknown");
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->machine.pause();
+  stage.world.run_for(30s);
+  const bool refused =
+      owner.call({refused_put(keys[2]), step(TESSERA_PUT, keys[1], "never")}, kHasty).status ==
+      TESSERA_CONFLICT;
+  owner.kill();
+  for (ServerProcess* server : copies) server->machine.resume();
+  stage.await_whole();
+  expect(!refused || Trader(stage).get(keys[1]) == "old", "the commit does not run after the refusal");
+}
+
+void large_fetches_wait_for_a_silent_group(Stage& stage) {
+  Trader game(stage, {.silence = 10s, .max_in_flight_bytes = 40 * kKiB});
+  const std::string world(9 * kKiB, 'w');
+  const std::string healthy = key_in(stage, 0, "world");
+  std::vector<std::string> stalled;
+  while (stalled.size() < 6) stalled.push_back(key_in(stage, 1, fmt::format("world{}.", stalled.size())));
+  // Even a delete fetches a record that expires.
+  const auto store = [&](Bytes key) {
+    tessera_request put = step(TESSERA_PUT, key, world);
+    put.expiry = TESSERA_EXPIRY_AFTER;
+    put.expiry_ms = 3'600'000;
+    game.call(put);
+  };
+  store(healthy);
+  for (const std::string& key : stalled) store(key);
+  stage.hold(game, copy_of(stage, 1, 1));
+  for (const std::string& key : stalled) game.submit(step(TESSERA_DELETE, key));
+  stage.world.run_for(100ms);
+  tessera_request erase = step(TESSERA_DELETE, healthy);
+  erase.timeout_ms = 1000;
+  expect(game.call(erase).status == TESSERA_OK, "the healthy group takes a large write");
+}
+
 }  // namespace
 
 std::vector<Story> transaction_fault_stories() {
@@ -374,6 +481,30 @@ std::vector<Story> transaction_fault_stories() {
        a_batch_is_refused_after_an_unknown_put,
        kLargeChunks,
        {"refusal_overtakes_abandoned"}},
+      {"ACounterIsErasedBesideAnotherKindOfKey",
+       a_counter_is_erased_beside_another_kind_of_key,
+       {},
+       {"erase_takes_any_key"}},
+      {"ACounterIsErasedInAFullCluster",
+       a_counter_is_erased_in_a_full_cluster,
+       {.slots = 1024, .region_bytes = 256 * kKiB}},
+      {"AnEraseFailsBesideAnAddition", an_erase_fails_beside_an_addition, {}, {"erase_drops_live_additions"}},
+      {"TradesWaitForASilentGroup", trades_wait_for_a_silent_group, kTwoGroups, {"steps_stay_charged"}},
+      {"AnUnknownCommitsAnchorIsLostForAWhile",
+       an_unknown_commits_anchor_is_lost_for_a_while,
+       {.servers = 10, .log_bytes = 64 * kKiB, .log_unit_bytes = 2 * kKiB, .groups = 2, .shards = 2},
+       {"passing_loss_ends_doubt"}},
+      {"LargeFetchesWaitForASilentGroup",
+       large_fetches_wait_for_a_silent_group,
+       {.servers = 10,
+        .log_bytes = 512 * kKiB,
+        .log_unit_bytes = 4 * kKiB,
+        .max_value_bytes = 9 * kKiB,
+        .groups = 2,
+        .shards = 2,
+        .extent_bytes = 32 * kKiB,
+        .region_bytes = 4 * kMiB},
+       {"one_line_for_fetches"}},
   };
 }
 

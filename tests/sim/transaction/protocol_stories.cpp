@@ -412,6 +412,92 @@ void a_commit_gives_two_keys_one_life(Stage& stage) {
   }
 }
 
+void a_keeper_is_replaced_after_an_owner_has_died(Stage& stage) {
+  Trader owner(stage);
+  // A cleaning would meet the intent too, so it lies among records that all stay.
+  for (int item = 0; item < 30; ++item) {
+    if (item == 5) owner.commit_and_die(count_both());
+    owner.call(step(TESSERA_PUT, std::to_string(item), std::string(400, 'v')));
+  }
+  stage.until_folded();
+  stage.world.run_for(2s);
+  stage.replace_keeper();
+  expect(has_guard(stage), "the first keeper has left the story's intent");
+  stage.world.run_for(45s);
+  expect(!has_guard(stage), "the next one clears it up");
+}
+
+// The bidder's clock is ahead by less than its readings of the servers' can show.
+void a_rival_expires_one_of_two_keys_first(Stage& stage) {
+  Trader game(stage);
+  Trader bidder(stage);
+  bidder.machine.set_wall_error(1);
+  const tessera_request bid = step(TESSERA_PUT, "offer", "bid", {1, 1});
+  bidder.on_answer = [&](const Answer&) { bidder.submit(bid); };
+  bidder.submit(bid);
+  Steps pair{step(TESSERA_PUT, "offer", "a"), step(TESSERA_PUT, "escrow", "b")};
+  for (int round = 0; round < 10; ++round) {
+    const int64_t end_ms = game.store().latest_time_ms() + 10;
+    for (tessera_request& put : pair) {
+      put.expiry = TESSERA_EXPIRY_AT;
+      put.expiry_ms = end_ms;
+    }
+    game.call(pair);
+    while (game.store().latest_time_ms() <= end_ms)
+      expect(game.call({step(TESSERA_GET, "offer"), step(TESSERA_GET, "escrow")}).value.size() != 1,
+             "a snapshot has both keys or neither");
+  }
+}
+
+// The offer outlasts the deadline by so much that the intents hide nothing. The commit is on its way for
+// longer still.
+void a_commit_is_held_up_past_an_expiry(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.open_chunk_ms = spec.tuning.fold_age_ms = 60'000; });
+  Trader reader(stage);
+  Trader owner(stage);
+  Steps steps = owner.prepare({"anchor", "prize"});
+  for (const Bytes key : {"offer", "poster"}) put_for(owner, key, 4s);
+  steps.push_back(with(TESSERA_IF_PRESENT, step(TESSERA_GET, "offer")));
+  owner.submit(steps, {.timeout_ms = 300});
+  stage.await("the intents stand", [&] {
+    return has_guard(stage, 0, [](const Guard& guard) { return guard.intent && guard.intent->changes; }) &&
+           has_guard(stage, 0, [](const Guard& guard) { return guard.intent && !guard.intent->changes; });
+  });
+  stage.until_probe("logged");
+  owner.freeze();
+  stage.world.run_for(4500ms);
+  expect(reader.get("poster").empty(), "the offer's time is over");
+  const std::string seen = reader.get("prize");
+  reader.freeze();
+  owner.thaw();
+  stage.world.run_for(100ms);
+  reader.thaw();
+  expect(reader.get("prize") == seen, "it takes effect before the offer expires, or never");
+}
+
+// The create is alone, or the anchor of a transaction, or another of its steps.
+void a_cooldown_is_created_after_a_long_wait(Stage& stage) {
+  Trader rival(stage);
+  Trader game(stage);
+  const std::string gold = key_in(stage, 1, "gold");
+  for (const int form : {0, 1, 2}) {
+    const std::string key = key_in(stage, 0, fmt::format("cooldown{}.", form));
+    tessera_request create = with(TESSERA_IF_ABSENT, step(TESSERA_PUT, key, "taken"));
+    create.expiry = TESSERA_EXPIRY_AFTER;
+    create.expiry_ms = 300;
+    const tessera_request pay = step(TESSERA_INCREMENT, gold);
+    stage.hold(game, stage.home());
+    const auto claim =
+        form == 0 ? game.submit(create) : game.submit(form == 1 ? Steps{create, pay} : Steps{pay, create});
+    stage.world.run_for(500ms);
+    stage.release(game, stage.home());
+    expect(stage.finish(claim).status == TESSERA_OK, "the first claim wins");
+    stage.world.run_for(200ms);
+    expect(rival.call(create).status == TESSERA_CONFLICT,
+           fmt::format("a claim of form {} keeps others out", form));
+  }
+}
+
 }  // namespace
 
 std::vector<Story> transaction_stories() {
@@ -460,6 +546,22 @@ std::vector<Story> transaction_stories() {
       {"TradesFillACluster", trades_fill_a_cluster, {.fold_age_ms = 200, .max_segments = 16}},
       {"Level3RefusesTransactions", level_3_refuses_transactions, {.level = 3}},
       {"ACommitGivesTwoKeysOneLife", a_commit_gives_two_keys_one_life, kLongLog, {"life_from_each_write"}},
+      {"AKeeperIsReplacedAfterAnOwnerHasDied",
+       a_keeper_is_replaced_after_an_owner_has_died,
+       kLongLog,
+       {"keeper_forgets_intents"}},
+      {"ARivalExpiresOneOfTwoKeysFirst",
+       a_rival_expires_one_of_two_keys_first,
+       kLongLog,
+       {"rivals_clock_is_exact"}},
+      {"ACommitIsHeldUpPastAnExpiry",
+       a_commit_is_held_up_past_an_expiry,
+       kLongLog,
+       {"get_passes_old_intent"}},
+      {"ACooldownIsCreatedAfterALongWait",
+       a_cooldown_is_created_after_a_long_wait,
+       kTwoGroups,
+       {"life_from_before_the_wait", "life_from_before_the_test"}},
   };
 }
 

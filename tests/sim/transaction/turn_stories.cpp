@@ -224,6 +224,42 @@ void a_client_opens_while_a_group_is_silent(Stage& stage) {
   game.kill();
 }
 
+void a_crowd_takes_snapshots_of_busy_keys(Stage& stage) {
+  Trader reader(stage);
+  Trader writer(stage);
+  const std::array<Bytes, 6> keys{"a", "b", "c", "d", "e", "f"};
+  Steps board;
+  for (const Bytes key : keys) {
+    writer.call(step(TESSERA_PUT, key, "100000"));
+    board.push_back(step(TESSERA_GET, key));
+  }
+  int raises = 0;
+  const bool never_rests = stage.world.dice.one_in(2);
+  const auto raise = [&] {
+    writer.submit(step(TESSERA_INCREMENT, keys[stage.world.dice.below(keys.size())]));
+  };
+  writer.on_answer = [&](const Answer& answer) {
+    raises += answer.status == TESSERA_OK ? 1 : 0;
+    if (never_rests) raise();
+  };
+  for (const Bytes key : keys) writer.submit(step(TESSERA_INCREMENT, key));
+  reader.machine.link_delay = 1ms;
+  std::vector<std::pair<int, Stage::Pending>> snapshots;
+  while (snapshots.size() < 200) {
+    snapshots.emplace_back(raises, reader.submit(board, {.timeout_ms = 1000}));
+    if (!never_rests && stage.world.dice.one_in(2)) raise();
+    stage.world.run_for(1ms);
+  }
+  for (const auto& [raises_before, pending] : snapshots) {
+    const Answer answer = stage.finish(pending);
+    expect(answer.status == TESSERA_OK, "every snapshot is answered");
+    int sum = 0;
+    for (size_t at = 0; at < answer.value.size(); at += 6) sum += std::stoi(answer.value.substr(at + 1, 5));
+    expect(sum >= raises_before, "it has every raise that had ended");
+  }
+  writer.on_answer = nullptr;
+}
+
 }  // namespace
 
 std::vector<Story> transaction_turn_stories() {
@@ -253,6 +289,10 @@ std::vector<Story> transaction_turn_stories() {
       {"ASlowClientGetsItsTurn", a_slow_client_gets_its_turn, kBusy},
       {"ASlowClientSlowsNobody", a_slow_client_slows_nobody<50, 150>, kBusy, {"never_dozes"}},
       {"ASlowClientFarAwaySlowsNobody", a_slow_client_slows_nobody<330, 400>, kBusy, {"long_turns_are_free"}},
+      {"ACrowdTakesSnapshotsOfBusyKeys",
+       a_crowd_takes_snapshots_of_busy_keys,
+       kLongLog,
+       {"snapshots_share_nothing", "adopts_an_older_snapshot"}},
   };
 }
 
