@@ -11,6 +11,8 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenLooksAtALostKey = 500ms;
+// A life may be too short for any attempt.
+constexpr int kMostLateCommits = 2;
 
 constexpr Cause kInterrupted{kAborted, "a fault interrupted the transaction"};
 constexpr Cause kUnknownCommit{TESSERA_UNKNOWN,
@@ -92,6 +94,13 @@ Task<Cause> Transaction::begin_lives() {
   const std::optional<ClusterTime> time = co_await resolver_.await_time(deadline_);
   if (!time) co_return kNoTime;
   current_.attempt.lives_from_ms = time->latest_ms;
+  int64_t shortest_ms = INT64_MAX;
+  for (const Step& step : steps_) {
+    if (step.request->expiry_is_relative && step.request->expires_at_ms > 0)
+      shortest_ms = std::min(shortest_ms, step.request->expires_at_ms);
+  }
+  if (late_commits_ < kMostLateCommits && !TESSERA_MUTANT(commit_outlasts_its_life))
+    current_.attempt.commit_by_ms = time->latest_ms + (shortest_ms / 4);
   co_return Cause{};
 }
 
@@ -319,6 +328,7 @@ Task<Cause> Transaction::commit(Role role) {
   attempt.decided_ms = host_.time_ms(host_.env.now());
   const Cause cause = co_await send(role, Indexes(1, current_.anchor));
   if (cause.status == TESSERA_UNKNOWN && role == Role::kCommit) co_return co_await end_doubt();
+  if (cause.status == kAborted && Bytes(cause.message) == kLateCommit.message) ++late_commits_;
   current_.committed = cause.status == TESSERA_OK && !repeated_;
   co_return cause;
 }

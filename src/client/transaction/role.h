@@ -34,6 +34,7 @@ constexpr auto kAborted = static_cast<tessera_status>(14);    // The attempt can
 constexpr auto kCrowded = static_cast<tessera_status>(13);    // The key's decisions leave too little room.
 
 constexpr Cause kLevelTooLow{TESSERA_INVALID, "transactions need format 4; run `tessera upgrade`"};
+constexpr Cause kLateCommit{kAborted, "too much of a new life had gone before the commit"};
 constexpr Cause kFateLost{TESSERA_LOST,
                           "a transaction on the key was lost with another of its keys; restore the key, put "
                           "it or delete it"};
@@ -57,6 +58,7 @@ struct Attempt {
   std::string decided_keys;  // The keys besides the anchor that it changes.
   int64_t decided_ms = 0;
   int64_t lives_from_ms = 0;  // Every life and term that its steps begin counts from this time.
+  int64_t commit_by_ms = 0;   // If it is set, too much of one of them has gone by then.
   // The last loss that the cluster had accepted, by its anchor's view, before it wrote any intent.
   uint64_t cluster_losses = 0;
   bool writes = false;        // Otherwise its commit spends no request id.

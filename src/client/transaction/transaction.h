@@ -138,6 +138,7 @@ class Transaction : public Pooled {
   tessera_action verdict_ = TESSERA_WRITE;  // Of the function's last run.
   int lost_races_ = 0;                      // How often keys that it had read without locks have changed.
   int endings_ = 0;                         // How often another client or a fault has ended an attempt.
+  int late_commits_ = 0;                    // See Attempt::commit_by_ms.
   std::optional<size_t> obstacle_;          // The step that stopped the latest attempt.
 
   const uint64_t number_ = ++host_.submitted;

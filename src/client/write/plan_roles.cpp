@@ -169,6 +169,7 @@ Cause Planner::commit(const Submission& request) {
   if (request.part->role == Role::kCommit && given_.cluster_losses != attempt.cluster_losses &&
       !TESSERA_MUTANT(commit_across_a_loss))
     return kAcrossALoss;
+  if (attempt.commit_by_ms != 0 && given_.now_ms > attempt.commit_by_ms) return kLateCommit;
   if ((guard_.intent && guard_.intent->id != id) || value_is_final_) return kMet;
   // Another key may have been found expired by a clock that is ahead. See transaction/expiries.cpp.
   if (request.part->role == Role::kCommit && !guard_.intent && ends_by(time_.latest_ms + kClockRoundingMs))

@@ -2,9 +2,9 @@
 """A request behind a cancelled write waits only "until it has ended" (docs/python.md).
 
 One group stalls. A save there is cancelled, and the next save of that key waits for it. Another player's save
-in the healthy group is cancelled too, and ends within a millisecond. But all who follow cancelled writes stand
-in one queue, so that player's next put waits for the stalled group, and fails. In the control nobody follows
-the first save.
+in the healthy group is cancelled too, and ends within a millisecond. But all who follow cancelled writes
+stand in one queue, so that player's next put waits for the stalled group, and fails. In the control nobody
+follows the first save.
 """
 
 import asyncio

@@ -64,6 +64,19 @@ void an_insert_is_held_up_after_its_plan(Stage& stage) {
   stage.expect_value("gold", "");
 }
 
+// It is held up between its plan and its record.
+void a_patient_insert_keeps_its_id(Stage& stage) {
+  ClientProcess& ann = stage.client("ann", 1h);
+  const auto pending = stage.start(ann, purchase());
+  for (int step = 0; step < 2; ++step) stage.until_sends(ann, stage.home());
+  pause_for(stage, ann, 170s);
+  expect(stage.finish(pending).status == TESSERA_OK, "the write is applied");
+  stage.until_folded();
+  ClientProcess& bo = stage.client();
+  pause_for(stage, bo, 14min);
+  expect(call(stage, bo, purchase()).repeated, "an id counts from when its write was applied");
+}
+
 // Either Bo's machine is cut off, or it is a virtual one whose monotonic clock misses a pause.
 void a_repeat_is_held_up(Stage& stage) {
   stage.must_reach("attempt outlasted its id");
@@ -340,7 +353,8 @@ std::vector<Story> request_id_stories() {
        an_addition_in_doubt_outlasts_its_tag,
        kLongLog,
        {"counter_trusts_old_tag"}},
-      {"PatientWritesKeepTheirIds", patient_writes_keep_their_ids, {}, {"ids_from_begin"}},
+      {"PatientWritesKeepTheirIds", patient_writes_keep_their_ids, {}},
+      {"APatientInsertKeepsItsId", a_patient_insert_keeps_its_id, {}, {"ids_from_begin"}},
       {"WritesOutwaitTheirIds", writes_outwait_their_ids, {}},
       {"AnInsertIsHeldUpAfterItsPlan", an_insert_is_held_up_after_its_plan, {}, {"old_plans_stand"}},
       {"ARepeatIsHeldUp", a_repeat_is_held_up, {}, {"trust_old_ids"}},

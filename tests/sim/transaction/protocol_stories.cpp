@@ -393,7 +393,7 @@ void a_commit_gives_two_keys_one_life(Stage& stage) {
   Steps steps{step(TESSERA_PUT, "offer", "a"), step(TESSERA_PUT, "escrow", "b")};
   for (tessera_request& put : steps) {
     put.expiry = TESSERA_EXPIRY_AFTER;
-    put.expiry_ms = 300;
+    put.expiry_ms = 500;
   }
   for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
     const auto answer = owner.submit(steps);
@@ -489,12 +489,31 @@ void a_cooldown_is_created_after_a_long_wait(Stage& stage) {
     stage.hold(game, stage.home());
     const auto claim =
         form == 0 ? game.submit(create) : game.submit(form == 1 ? Steps{create, pay} : Steps{pay, create});
-    stage.world.run_for(500ms);
+    stage.world.run_for(stage.world.dice.pick<Duration>({60ms, 500ms}));
     stage.release(game, stage.home());
     expect(stage.finish(claim).status == TESSERA_OK, "the first claim wins");
-    stage.world.run_for(200ms);
+    stage.world.run_for(270ms);
     expect(rival.call(create).status == TESSERA_CONFLICT,
            fmt::format("a claim of form {} keeps others out", form));
+  }
+}
+
+void a_commit_is_held_up_for_longer_than_its_life(Stage& stage) {
+  Trader owner(stage);
+  for (const uint32_t stalled : {0, 1}) {
+    const std::array keys{key_in(stage, 0, fmt::format("boost{}.", stalled)), key_in(stage, 1, "gold")};
+    Steps steps{step(TESSERA_PUT, keys[0], "on"), step(TESSERA_INCREMENT, keys[1])};
+    steps[0].expiry = TESSERA_EXPIRY_AFTER;
+    steps[0].expiry_ms = 400;
+    const auto answer = owner.submit(steps);
+    // Either its commit or its intent is yet to be written.
+    stage.await("the other shard has its part", [&] { return has_guard(stage, 1 - stalled); });
+    stage.hold(owner, copy_of(stage, stalled));
+    stage.world.run_for(500ms);
+    stage.release(owner, copy_of(stage, stalled));
+    expect(stage.finish(answer).status == TESSERA_OK, "the transaction commits");
+    stage.world.run_for(250ms);
+    expect(owner.get(keys[0]) == "on", "what was paid for has its life");
   }
 }
 
@@ -562,6 +581,10 @@ std::vector<Story> transaction_stories() {
        a_cooldown_is_created_after_a_long_wait,
        kTwoGroups,
        {"life_from_before_the_wait", "life_from_before_the_test"}},
+      {"ACommitIsHeldUpForLongerThanItsLife",
+       a_commit_is_held_up_for_longer_than_its_life,
+       kTwoGroups,
+       {"commit_outlasts_its_life"}},
   };
 }
 
