@@ -13,82 +13,93 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - A stream whose base was made by the last release has no note of the hash's seed until its next base, so a restore from it still undoes an intent whose fate is lost.
 - A refill cannot tell old copies of the folders from the folders while no archiver answers.
-- `archive/cut_search.cpp` still searches for the order of a key's lives, with no bound on its time.
-- A keeper's restart forgets dead clients' intents (`leftovers.cpp`). Status does not count keys whose intent's fate is lost.
-- Untried: `Transaction::learn_fate` gives up a commit's place on a passing "lost".
+- Status does not count keys whose intent's fate is lost.
 
 ## Syncs and losses
 
-- A name that is both a key with a value and a counter means only the key to a client that has never touched the counter (in docs/archive.md; no test).
-- After a client library reconnects unseen, another caller's write on the new connection lets a `WAITAOF` succeed that was meant for the old one (docs say to repeat writes after a reconnection).
 - An unsynced delete from before `accept-loss` can still be undone by a refill, by a shared fingerprint or in a full shard.
 - Three give-ups of one shard within about 32 s, with etcd going back, can still strand a client (journal/bug-era-repeats.md).
 - The value that a sync reads is not counted against `max_in_flight_mib`.
 - A sync now reads its key's whole value: 1,000 syncs of 1 MiB values read 1,031 MiB.
-- An aborted `EXEC` may count as a repeat for `WAITAOF`, and keepers of 0.4.0 may reap the ghosts that keep a refill from undoing a delete.
 
 ## Restores and archivers
 
-- `past.*` files are neither synced nor scrubbed. By reading, `restore --at` then uses an earlier line or refuses.
-- Failing fsyncs on a real file system. A scrub's repair syncs the descriptor that the writer uses, and could take its error.
-- `restore --overwrite --prefix ""` still takes every key back, and `restore -` still fills `$TMPDIR` first.
+- Failing fsyncs on a real file system.
 - A power cut in a rolling upgrade, with new archivers and old keepers or clients, in a cluster that has been backed up (`Spec::refill`, tag 131).
-- An archiver that is listed again with its old disk, and loses power before its new bases end, passes for current in a restore by hand that names no other.
-- With only one archiver, a damaged last batch passes for a torn one. A folder that the operator names stands for a silent archiver, even if it is a former archiver's.
-- A peer that trickles bytes holds an archiver's or a backup's handshake. An archiver's `/health` is always 200.
+- An archiver's `/health` is always 200.
+- A second loss of blocks while the first is open can tear that time's transactions unnoticed.
+- Whether a backup is newer than the archive goes by the clock of the backup's machine.
+- A backup in parts leaves no note, so with an etcd from before a prefix was added, its old values of that prefix stay.
+- In a cluster made with `--for-restore`, an archive that is restored before the backup makes the other keys absent (the manual gives the order).
+- A keeper of 0.4.0 that gives up a loss neither keeps old clients out nor keeps ghosts.
+- While given-up slots await a backup, no sync succeeds (in the manual).
+- Streams that keepers of 0.4.0 began do not name their archiver. After a loss of everything, an old copy of the right folder passes while no archiver answers.
+- The cut's search is bounded, but remains (journal/bug-cut-search-gives-up.md).
 
 ## The libraries
 
-- A commit that ended as unknown, and is held up for over 3 s more, can land after the expiry of a value that it tested, if nobody has met its intents meanwhile. No test.
 - A transaction cannot commit on a value that is always renewed for less time than one attempt takes. From reading.
-- `Transaction::learn_fate` gives up its place in the client's order on a passing "lost". Untried.
-- After an accepted loss, the simulator still excuses what transactions read from that shard.
-- In Python's `Client`, a transaction goes to the connection of its first key. Inside a function that waits in line, it may overtake an unknown write of another of its keys. From reading.
 - A restore or an accepted loss drops a lease's remembered token, so the next one rests on the cluster's time alone.
-- There is no table that tests each kind of request against each promise.
 - A transaction allows 3 ms for another client's clock being ahead. One that is further ahead and still fits its readings, over a slow link, can split an expiry.
+- `accept-loss` does not wait for a shard that takes no writes. A commit's publish that is already on its way to such a shard can land before a keeper returns.
+- A scan does not settle its client's unknown write.
+- Snapshots of different lists of busy keys still take turns, and a crowd of them may time out. Untried.
+- A write that is held up after it has logged its record loses that part of its life, and a commit may lose a quarter.
+- While a shard takes no writes, a get still reads past an intent that is over 3 s old, whose commit may land after a tested value's expiry.
+- A cancelled addition of `AsyncClient` that then ends as not applied is dropped.
+- Large gets of all groups share one line for memory.
+- The table of request kinds has no row for syncs.
+- An update's function can see a pipelined value that is never applied. A sync of all keys may overtake a write that Python holds back.
 
 ## The gateway
 
 - Valkey's own tests were not run again on Lua 5.1 or with atomic commands, so the counts in docs/gateway.md are from before.
-- After `UNKNOWN`, a read through another gateway, or a library client's get, still settles nothing.
-- The guard's other `UNKNOWN`s (a resend that fails while the first connection's end has not been seen yet) hold back no reads.
 - `TIME` can step back by milliseconds (now in the manual; not traced).
 - lua.org's own list of 5.1.5's bugs could not be opened. Debian's changelogs and Valkey's patches were read.
 - Only django-redis 5.2's script texts and redis-py 4.3 were tried.
+- After `WAITAOF` has told of a loss, some repeats are neither refused nor confirmed, so a caller that loops applies them without end. That was seen for an `EVAL` that is repeated as `EVALSHA`, and after more than 1,024 unsynced writes. `SET` with `IFEQ` may do the same.
+- A left-over watch across a gateway's stop is untried.
+
+## Keepers
+
+- A shard that etcd has as stranded (all copies were out) cannot resume by drafts if etcd then fails. From reading.
+- A split's child is born only once a copy of the parent answers. While the parent is stranded, the child's keys answer "unavailable" and not "lost". From reading.
+- While etcd is down, a parent's view keeps its child's first one, so a view that is nearly full may not fit a failover. From reading.
+- The stories that vouch for a dead server since 2d1bf130 have no watching client, and still vouch. So do `exec-sent-again-loses-watch` and `Admin.AKeeperWhoseLogIsNotReadStillFailsOver`.
+- Fresh seeds at 4db51347: about 2,400 ran (750 `changes`, 850 `losses`, 750 of any profile), far short of 100,000. `changes` 73000259 and 73000388 get no cluster time after the last crash; in the first, m racks took 4 of 7 servers (handed to snap). `losses` 74000759 and 74000772 exhaust the transaction checker's steps; with 40 million, the second passes and the first hits the simulator's watchdog, so it is undecided.
+- No test of CI runs real processes with `--lease-ms 0`. One run of `chaos` for 20 s passed.
+- `slow-clock-believes-a-snapshot` has a fix left to land: each open waits for a stamp to rise. Many stories and scripts open a client while no keeper runs, and need another set-up first.
+- No test mixes programs of `285443c9` with those that set a chunk's flag or keep two receipts. That they work together comes from reading.
+- After a lapse, a frame that the restored home lacks and that is damaged on the only other copy seems to be dropped in silence (`LogTransfer::mend`). This comes from reading.
+- The mutant `etcd_votes` still also takes out the doubt of a view, since its extra vote would count for the absent too.
+- If etcd falls silent between a keeper's last reading and its successor's claim, that shard has no keeper until etcd is back.
+- `accept-loss` timed out on an overfull group of which half was paused.
+- After an upgrade from 0.4.0, latches keep the old mask until a rehash. A log that shrinks during a split is untried.
 
 ## Room
 
-- During a split, a shard that has yet to split counts with half its index for those that have. With one berth a server, their blocks could take the room for its whole copy.
-- Puts that come between `split`'s check and the split are held only to the old shares, so a new shard can be born full.
 - Every berth is as large as the largest copy. The sum of the largest few would do.
 - `usable_bytes` of the shard with the skewed index still goes by its keys, and not by that index. The cluster's figure multiplies the least shard's.
 - The random seeds have no uneven shards near the capacity. Only the stories do.
 - Speed: each reading of the extent tables has one READ of 16 bytes more for each neighbour's copy. It was not timed.
-- `burst-of-inserts-is-late`: seeds 15, 74, 89 and 217 of 300 fail. In seed 15 the second rehash comes 8 s after the first, and goes only from 256 to 600 slots.
+- A slot that is repaired in place starts with 45 claims. A late release could fit if exactly 46 had piled up on it.
+- A full shard does not sort its segments, so its split waits for deletes or a server.
+- The limit on a shard that is to split takes its pieces to be alike.
+- Just after a load, overwrites can start a needless growth of the index.
+- With io_thread, a refused insert still holds back the shard's other writes.
+- `find_too_few_homes` ignores the neighbours' berths, and a split's sample can miss a few large placed values.
 
 ## Little or never tried
 
 - The exact triggers of the late latch and of a late failover, on real processes.
 - `remove-server` while a member answers at a drained address, and keepers of 0.3.1 with wrong clocks.
-- A recorded load across power cuts in splits, an etcd from before `tessera archive`, and backups of 0.4.0 on this code.
 - `upgrade` may miss an old program that reconnects, and two `upgrade --check` at once saw programs that were not there.
-- `erase_counter` may delete an ordinary key that is named like one of its parts.
-- etcd 3.4.16 refuses replies over 4 MiB, and status lists all views at once.
 - Zones, `ready`, the alerts, and the packages and units.
 
 ## Gaps in the tests
 
-- Only the soak runs the tests of `failed-erase-drops-confirmed-additions`, `trades-get-healthy-saves-refused`, `rivals-clock-splits-an-expiry`, `backup-gives-up-behind-a-waiting-split`, `scrub-never-reads-the-disk` and `cmake-subproject`.
-- The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs. `refill-names-what-it-tears` also passed without its fix.
-- No independent test has tried `2359b69c` (cold starts with a backup), `e2d98545`, `8109ab4e`, `7c7cf0a7`, `aae976ed` or `acd429a5` (room). Nobody has checked the changes to tests in `22ddb6ef`, in the model of `ArchiveCut`, and in `unknown-addition-outlives-an-erase`.
+- Only the soak runs the test of `cmake-subproject`.
+- Only about 2,400 fresh seeds have run on the present code. Two of the `losses` profile exhausted the checker of transactions, and one of those stayed undecided with more steps.
+- These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, and `Unsynced` no longer checks that one repeat clears a plain write.
+- The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.
-- `deletes-fill-the-cluster` shows 834 MiB as usable, where it showed 880. The cause has not been looked for.
-
-## Unexpected results of the soak at `729e8287`
-
-None has been traced.
-
-- `crash-loop-stops-rebuild` failed: the cluster was not whole after 20.1 s, with 851 MiB rebuilt.
-- `awaiting-restore-with-nothing-lost` could not tell, because `accept-loss` said that nothing was lost.
-- `orphaned-write-forgets-its-id` could not tell, because its shard stayed unavailable. It probably waits for its crashed home, since a refusal no longer proves a death.
