@@ -13,6 +13,9 @@ The word lies in the server's own memory, so a restore takes it away. It reuses 
 
 **Tests.** The script and `ACopyDiesWhileOnlyAClientWatches`, which both failed before the fix. `AWatchedHomeGoesBackWhileAFirewallHidesItsStandby` catches a client that testifies after a gap.
 
+An independent test then found `second-lapse-voids-a-gateways-watch`: the word covered one lapse, so a keeper that died again at once left the shard waiting. It now counts the lapses that the client has watched in a row.
+The stories are `AClientWatchesTwoLapses` and `AClientWatchesOnlyTheSecondLapse`, which were written with that fix.
+
 ## What stays open
 
 If nobody has watched the copy that is left, the shard still waits. That includes a copy that was itself paused for 2 s. Take two runs in which the last keeper dies:

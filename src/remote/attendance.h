@@ -21,9 +21,14 @@ inline Word stamp_at(int64_t time_ms, uint16_t lapses = 0, uint32_t server_lead_
   return with_word_check(as_word(StampWord{time_ms, lapses, server_lead_ms}));
 }
 
-// A client's word that it had the server in view throughout the lapse which ended with that number. From
-// level 4 on it lies in the place of the other stamp, and would pass for the oldest.
-inline Word testimony_of(uint16_t lapses) { return stamp_at(1, lapses); }
+// A client's word that it had the server in view through `count` lapses in a row, the last of which ended
+// with that number. From level 4 on it lies in the place of the other stamp, and would pass for the oldest.
+inline Word testimony_of(uint16_t lapses, uint16_t count) { return stamp_at(1, lapses, count); }
+// That count, or 0 if the word is no testimony of that lapse.
+inline uint16_t count_watched(Word word, uint16_t lapses) {
+  const auto count = static_cast<uint16_t>(std::bit_cast<StampWord>(word).server_lead_ms);
+  return word == testimony_of(lapses, count) ? count : 0;
+}
 
 // One reader's judgement of one server. Give it the readings in the order in which they were sent.
 class Attendance {

@@ -71,9 +71,14 @@ Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_pt
       was_on(*link) && watched_since_.order <= sent_.order && covers(sent_, cluster_.moment(), kViewLease);
   believed_on_ = link;
   const uint16_t before = std::exchange(lapses_, reading.decoded().lapses);
-  if (lapses_ == next_lapse(before) && reading.has_level_4() && reading.of_level_3 != testimony_of(lapses_) &&
-      (kept_sight || TESSERA_MUTANT(testify_after_a_gap))) {
-    link->cas(Directory(cluster_.geometry()).stamp_of_level_3(), reading.of_level_3, testimony_of(lapses_));
+  const bool has_lapsed = lapses_ == next_lapse(before);
+  if (has_lapsed) ++lapses_watched_;
+  if ((!kept_sight && !TESSERA_MUTANT(testify_after_a_gap)) || (!has_lapsed && lapses_ != before))
+    lapses_watched_ = 0;
+  if (lapses_watched_ > 0 && reading.has_level_4() &&
+      lapses_watched_ > count_watched(reading.of_level_3, lapses_)) {
+    link->cas(Directory(cluster_.geometry()).stamp_of_level_3(), reading.of_level_3,
+              testimony_of(lapses_, lapses_watched_));
     link->flush();
   }
   const Moment as_of = belief == Belief::kAsOfTheLast ? answered_ : sent;

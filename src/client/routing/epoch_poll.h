@@ -58,6 +58,7 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   std::weak_ptr<Link> answered_on_;
   std::weak_ptr<Link> believed_on_;
   uint16_t lapses_ = 0;
+  uint16_t lapses_watched_ = 0;  // Since it last lost sight of the server.
   bool lacks_a_keeper_ = false;
   Attendance attendance_;
 };

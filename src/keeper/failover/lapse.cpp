@@ -19,10 +19,10 @@ bool is_awaited(ShardTerm& owner, const View& view, uint32_t id) {
   return loss == health->spec.losses.end() || !loss->switched_off || !loss->lists_member(id);
 }
 
-// Whether a client had it in view through the only lapse that the shard has yet to settle. It must be held.
+// Whether a client had it in view through every lapse that the shard has yet to settle. It must be held.
 bool was_watched(ShardTerm& owner, const Member& member) {
-  return owner.context().board.standings().was_watched(member.incarnation + member.life,
-                                                       next_lapse(owner.servers().settled(member)));
+  return owner.context().board.standings().was_watched_since(member.incarnation + member.life,
+                                                             owner.servers().settled(member));
 }
 
 // The slots that its records would publish.

@@ -131,7 +131,7 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   const bool has_lapsed = belief < Attendance::Belief::kWatched && !was_in_view;
   const auto vouch = [&](uint16_t lapses) {
     known.vouched_at = vouched_at_[address] = reading.sent;
-    board_.standings().vouch(server, lapses, reading.of_level_3 == testimony_of(lapses), reading.sent);
+    board_.standings().vouch(server, lapses, count_watched(reading.of_level_3, lapses), reading.sent);
   };
   auto lapses = static_cast<uint16_t>(reading.decoded().lapses);
   if (has_lapsed) {

@@ -14,11 +14,11 @@ namespace tessera {
 class Standings {
  public:
   // The server had not gone back when a READ was sent at `as_of`. `server` is as in WitnessWord.
-  void vouch(uint64_t server, uint16_t lapses, bool was_watched, Time as_of) {
+  void vouch(uint64_t server, uint16_t lapses, uint16_t watched, Time as_of) {
     const std::scoped_lock lock(mutex_);
     if (!vouched_.contains(server))
       std::erase_if(vouched_, [&](const auto& entry) { return as_of - entry.second.as_of > 1min; });
-    vouched_[server] = {lapses, was_watched, as_of};
+    vouched_[server] = {lapses, watched, as_of};
   }
   // As in its stamp. Empty unless the attendant has vouched for it lately.
   std::optional<uint16_t> lapses(uint64_t server, Time now) const {
@@ -28,11 +28,16 @@ class Standings {
       return std::nullopt;
     return found->second.lapses;
   }
-  // Whether that is its last lapse, and a client has testified to it. See testimony_of().
-  bool was_watched(uint64_t server, uint16_t lapses) const {
+  // Whether a client has testified to all its lapses after that one. See testimony_of().
+  bool was_watched_since(uint64_t server, uint16_t lapses) const {
     const std::scoped_lock lock(mutex_);
     const auto found = vouched_.find(server);
-    return found != vouched_.end() && found->second.lapses == lapses && found->second.was_watched;
+    if (found == vouched_.end()) return false;
+    for (uint16_t left = found->second.watched; left > 0; --left) {
+      lapses = next_lapse(lapses);
+      if (lapses == found->second.lapses) return true;
+    }
+    return false;
   }
 
   // A connection outlives a change of what its address leads to. So a worker says what it has found there.
@@ -58,7 +63,7 @@ class Standings {
  private:
   struct Vouched {
     uint16_t lapses = 0;
-    bool was_watched = false;
+    uint16_t watched = 0;
     Time as_of;
   };
 

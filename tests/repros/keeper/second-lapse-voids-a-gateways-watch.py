@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A shard fails over if a gateway has had its other copy in view throughout, however often keepers restart.
 
 The only keeper and the home crash together while a gateway runs. The keeper starts, crashes again as soon as

@@ -25,6 +25,34 @@ void a_copy_dies_while_only_a_client_watches(Stage& stage) {
   stage.expect_value("gold", "new");
 }
 
+// If the home has gone back, the client has watched only the second lapse.
+template <bool kGoesBack>
+void the_next_keeper_dies_before_it_has_settled_a_lapse(Stage& stage) {
+  ClientProcess& gateway = stage.client("gold");
+  keep_asking(stage, gateway, 1s);
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  const std::string snapshot = stage.home().snapshot();
+  ClientProcess& writer = stage.client();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  keep_asking(stage, gateway, 4s);
+  if (kGoesBack) stage.home().go_back(snapshot);
+  const ServerProcess& standby = stage.standby();
+  stage.add_keeper();
+  stage.wall_off(standby, true);
+  const RegionOffset stamp = Directory(stage.view().geometry()).stamp();
+  stage.await("the lapse ends", [&] { return load<StampWord>(&stage.home().region()[stamp]).lapses != 0; });
+  stage.keeper().kill();
+  keep_asking(stage, gateway, 4s);
+  stage.add_keeper();
+  stage.wall_off(standby, true);
+  keep_asking(stage, gateway, 5s);
+  expect((stage.view().epoch > 1) != kGoesBack, "the shard goes on exactly if both lapses were watched");
+  stage.wall_off(standby, false);
+  stage.expect_value("gold", "new");
+}
+
 // The client sees the home with both numbers of lapses, but not all the time in between.
 void a_watched_home_goes_back_while_a_firewall_hides_its_standby(Stage& stage) {
   ClientProcess& gateway = stage.client("gold");
@@ -64,6 +92,8 @@ void a_standby_dies_while_nobody_watches(Stage& stage) {
 std::vector<Story> watch_stories() {
   return {
       {"ACopyDiesWhileOnlyAClientWatches", a_copy_dies_while_only_a_client_watches, {}, {}},
+      {"AClientWatchesTwoLapses", the_next_keeper_dies_before_it_has_settled_a_lapse<false>, {}, {}},
+      {"AClientWatchesOnlyTheSecondLapse", the_next_keeper_dies_before_it_has_settled_a_lapse<true>, {}, {}},
       {"AWatchedHomeGoesBackWhileAFirewallHidesItsStandby",
        a_watched_home_goes_back_while_a_firewall_hides_its_standby,
        {},
