@@ -123,3 +123,15 @@ In the median run, an operation costs 3.1 µs in clients, 2.3 in servers, and 0.
 | Longest wait, ms | 155, 161, 160 | 154, 150, 157 |
 
 The main job has no transactions, syncs or backups, and what the fixes cost those has not been timed. [Atomic commands in the gateway](bug-mset-is-seen-in-part.md) cost much.
+
+`benchmarks/archive.py 1` and the demo then ran on `131b0045` and on `9022bed4`, in the same way. The later one has a CAS more for each chunk, a second receipt in keepers' writes, and a second sync for each batch of an archiver. No run had a wrong answer, and no demo lost a write.
+
+| | `131b0045` | `9022bed4` |
+|---|---|---|
+| CPU-seconds with nothing archived | 28.7, 24.9, 22.8 | 24.7, 23.5, 23.1 |
+| CPU-seconds with every key archived | 32.2, 31.9, 30.4 | 33.0, 30.4, 32.8 |
+| A synced purchase, median ms | 11, 12, 10 | 12, 11, 11 |
+| Its p99, ms | 82, 52, 67 | 44, 47, 76 |
+| The demo's longest wait, ms | 153, 155, 156 | 160, 152, 154 |
+
+Transactions, the gateway and `--lease-ms 0` were not timed.

@@ -7,6 +7,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - On code with the gateway's `MULTI` of several keys, which was backed out, an acknowledged one was on two of its three keys during a split. About 38 million recorded requests with 200 splits did not repeat it.
 - In one record a key vanished across a failover. A slow transaction's put with a past expiry seems to explain it.
 - After two power cuts and an old etcd, a client stayed unavailable for 100 s. `era-repeats` may have been the cause.
+- In a cluster with keepers of both releases, one of 0.4.0 falsely said that etcd had lost data, and a `split` failed. Three such runs had untraced stalls.
 - `overwrites-stall-after-a-crash-when-nearly-full` had five puts refused as busy on a starved machine.
 
 ## Transactions in the archive
@@ -100,6 +101,6 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - Only the soak runs the test of `cmake-subproject`.
 - Only about 2,400 fresh seeds have run on the present code. Two of the `losses` profile exhausted the checker of transactions, and one of those stayed undecided with more steps.
-- These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, and `Unsynced` no longer checks that one repeat clears a plain write.
+- These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, the expected failure of `OneServerIsOfferedFarMoreThanItCanTake` also accepts a slow request, `TheHomeGoesBackToBeforeTheChildHadItsLog` no longer kills just after the birth, and `Unsynced` no longer checks that one repeat clears a plain write.
 - The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.

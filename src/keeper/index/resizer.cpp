@@ -228,10 +228,7 @@ Task<bool> Resizer::step() {
   if (begins && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
   restore_waits_ = false;
   if (begins) began_at_ = owner_.env().now();
-  Progress progress = !begins || has_room() ? co_await rehash_->step() : Progress::kNoMemory;
-  // A server that has just failed takes its room with it, until the view has caught up.
-  if (progress == Progress::kNoMemory && owner_.disturbed() && !TESSERA_MUTANT(unreached_server_is_full))
-    progress = Progress::kInterrupted;
+  const Progress progress = !begins || has_room() ? co_await rehash_->step() : Progress::kNoMemory;
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
   if (progress == Progress::kUnreadable)
     co_await write_off_records(owner_, segments_, rehash_->unidentified());
@@ -301,9 +298,13 @@ void Resizer::give_up(Progress why) {
   owner_.complain(why == Progress::kNoMemory
                       ? "its index cannot be resized: the servers that hold it are full"
                       : "its index cannot be resized while a slot or a record is unreadable");
+  // A server that has failed takes its room with it until the view has caught up, which needs a quorum.
+  const bool view_lags = std::ranges::any_of(owner_.view().members, [this](const Member& member) {
+    return member.up && owner_.if_up(member.id) == nullptr && !TESSERA_MUTANT(unreached_server_is_full);
+  });
   // If inserts still lack room after that, they will ask again.
-  inserts_wait_ =
-      std::exchange(asked_in_epoch_, Epoch{}) == owner_.view().epoch && why == Progress::kNoMemory;
+  inserts_wait_ = std::exchange(asked_in_epoch_, Epoch{}) == owner_.view().epoch &&
+                  why == Progress::kNoMemory && !view_lags;
   // An attempt that meets damage may first have read most of the keys.
   patience_ = why == Progress::kNoMemory ? 1s : std::clamp<Duration>(2 * patience_, kLeastPatience, 60s);
   retry_at_ = owner_.env().now() + patience_;
