@@ -6,7 +6,9 @@
 
 **Cause.** The fix of [up-refuses-its-sound-archive](bug-up-refuses-its-sound-archive.md) assumed that what only one of the two copies has was never confirmed.
 
-**Fix.** That exception is gone. `up` refuses as `restore` does, and takes the same `--allow-older`. It also no longer takes a copy whose lines are damaged for one that never had any.
+**Fix.** That exception is gone. `up` refuses as `restore` does, and takes the same `--allow-older`.
+
+**Tried.** Counting a copy whose lines are damaged as whole failed `Sync.OutlastsAnUpThatWasCutShort`, because `up` then removed the older, readable archive before it refused.
 
 **Cost.** After damage to the copy that is ahead, `up` needs that flag.
 

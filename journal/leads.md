@@ -25,6 +25,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Restores and archivers
 
+- `tessera up` takes a copy whose lines are both damaged for one that never had any, and goes on without it.
 - Failing fsyncs on a real file system.
 - A power cut in a rolling upgrade, with new archivers and old keepers or clients, in a cluster that has been backed up (`Spec::refill`, tag 131).
 - An archiver's `/health` is always 200.
@@ -102,5 +103,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - Only the soak runs the test of `cmake-subproject`.
 - Only about 2,400 fresh seeds have run on the present code. Two of the `losses` profile exhausted the checker of transactions, and one of those stayed undecided with more steps.
 - These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, the expected failure of `OneServerIsOfferedFarMoreThanItCanTake` also accepts a slow request, `TheHomeGoesBackToBeforeTheChildHadItsLog` no longer kills just after the birth, and `Unsynced` no longer checks that one repeat clears a plain write.
+- No independent test has tried `3f9958df` to `28562c66` (the libraries), `3eec3dce` (clocks), `d5027d23` (restores in parts) or the testimony to several lapses. `10b45fcf` and `4850be78` (room) have had little.
+- `second-lapse-voids-a-gateways-watch` sometimes misses its fault, and then gives no verdict.
 - The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.

@@ -27,13 +27,12 @@ std::vector<std::string> folders_of(const fs::path& link) {
   return folders;
 }
 
-// Those that have had a line. Until then a copy may lack keys, and no sync succeeds.
+// Those that have a line. Until then a copy may lack keys, and no sync succeeds.
 std::vector<std::string> whole_folders_of(const fs::path& link) {
   std::vector<std::string> folders = folders_of(link);
   std::erase_if(folders, [](const fs::path& folder) {
     backup::FolderDisk disk(folder.parent_path(), backup::FolderDisk::Access::kRead);
-    const uint64_t cluster_id = std::stoull(folder.filename(), nullptr, 16);
-    return !archiver::read_line(disk, cluster_id) && !archiver::has_drawn_lines(disk, cluster_id);
+    return !archiver::read_line(disk, std::stoull(folder.filename(), nullptr, 16));
   });
   return folders;
 }
