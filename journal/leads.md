@@ -25,7 +25,10 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Restores and archivers
 
-- `tessera up` takes a copy whose lines are both damaged for one that never had any, and goes on without it.
+- `tessera up` takes a copy whose lines are both damaged for one that never had any, and goes on without it. It also skips a missing folder.
+- A cold start, `up`, and a restore with `--prefix` or into a new cluster never check `archiver_dropped_at`.
+- After `archive --off`, `accept-loss --no-backup` is not refused, and no ghosts are kept, so a refill might bring deleted keys back.
+- `outdates_a_backup` goes by the archive's newest shard, so one that lags could replace a newer backup's keys.
 - Failing fsyncs on a real file system.
 - A power cut in a rolling upgrade, with new archivers and old keepers or clients, in a cluster that has been backed up (`Spec::refill`, tag 131).
 - An archiver's `/health` is always 200.
@@ -60,6 +63,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - lua.org's own list of 5.1.5's bugs could not be opened. Debian's changelogs and Valkey's patches were read.
 - Only django-redis 5.2's script texts and redis-py 4.3 were tried.
 - After `WAITAOF` has told of a loss, some repeats are neither refused nor confirmed, so a caller that loops applies them without end. That was seen for an `EVAL` that is repeated as `EVALSHA`, and after more than 1,024 unsynced writes. `SET` with `IFEQ` may do the same.
+- A flush waits for earlier ones with no deadline, and only for those of its own gateway.
 - A left-over watch across a gateway's stop is untried.
 
 ## Keepers
@@ -102,8 +106,8 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - Only the soak runs the test of `cmake-subproject`.
 - Only about 2,400 fresh seeds have run on the present code. Two of the `losses` profile exhausted the checker of transactions, and one of those stayed undecided with more steps.
-- These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, the expected failure of `OneServerIsOfferedFarMoreThanItCanTake` also accepts a slow request, `TheHomeGoesBackToBeforeTheChildHadItsLog` no longer kills just after the birth, and `Unsynced` no longer checks that one repeat clears a plain write.
-- No independent test has tried `3f9958df` to `28562c66` (the libraries), `3eec3dce` (clocks), `d5027d23` (restores in parts) or the testimony to several lapses. `10b45fcf` and `4850be78` (room) have had little.
+- These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost even with no accepted loss, `hasty-clients-mset-undoes-a-later-write` runs on a quiet machine, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, the expected failure of `OneServerIsOfferedFarMoreThanItCanTake` also accepts a slow request, `TheHomeGoesBackToBeforeTheChildHadItsLog` no longer kills just after the birth, and `Unsynced` no longer checks that one repeat clears a plain write.
+- No independent test has tried `3f9958df` to `28562c66` (the libraries), `3eec3dce` (clocks), `3945f56e` to `518435d1` and `d5027d23` (restores), `7a3279d7` (`up`), `794514bf` (`accept-loss`), `bb7a9796`, `e81ce640` and `007443c3` (the gateway), a restore's last wait, the last change of `Resizer::give_up`, or the testimony to several lapses. `10b45fcf` and `4850be78` (room) have had little.
 - `second-lapse-voids-a-gateways-watch` sometimes misses its fault, and then gives no verdict.
 - The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.
