@@ -6,4 +6,4 @@
 
 **Cause,** inferred from the logs. The keeper that regains etcd first takes the other's shard, and gives it back at once. The other's deposed worker waits a second before it claims again, and by then etcd has gone.
 
-**Test.** The script, which is expected to fail. It did so in four runs of four, and depends on timing.
+**Test.** The script, which is expected to fail. It depends on timing, and passed one run of six.

@@ -281,6 +281,8 @@ class Inspection {
         round.read(*server->link, PassWords::at(directory, view.shard), mutable_bytes_of(passes));
       }
       if (co_await round && &copy == view.copies.data()) {
+        // Clients go by this word, and a new home has it before it has a report.
+        report.full |= server->epochs[view.shard].full;
         status_.shards[view.shard].report = report;
         status_.shards[view.shard].passes = passes;
         if (!status_.is_attended(status_.shards[view.shard])) co_await measure_log(*server->link, view);
