@@ -212,6 +212,7 @@ run_soak() {
   (($# > 0)) || set -- "${SOAK_PARTS[@]}"
   for name in "$@"; do is_among "$name" "${SOAK_PARTS[@]}" || refuse; done
   begin_steps
+  install_missing liblua5.4-dev # Release 0.4.0 needs it, and the scripts about upgrades build that.
   say "SOAK_SEED=${SOAK_SEED:=$SRANDOM} repeats the seeds of this run"
   if is_among seeds "$@"; then step build-sim build sim tessera-sim; fi
   if [[ $* != seeds ]]; then step build-release build release; fi
