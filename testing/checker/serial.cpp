@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
+#include <map>
 #include <sstream>
+#include <tuple>
 #include <utility>
 
 namespace tessera::checker {
@@ -90,17 +91,15 @@ class Search {
       stack.pop_back();
       place_reads(node);
       if (node.next == certain_.size()) return std::nullopt;
-      if (!visited_.insert(node).second) continue;
       if (node.next + node.placed.size() >= deepest_.next + deepest_.placed.size()) deepest_ = node;
-      expand(node, stack);
+      for (Node& next : successors(node))
+        if (is_new(next)) stack.push_back(std::move(next));
     }
     return Violation{.explanation = explain()};
   }
 
  private:
   struct Node {
-    friend auto operator<=>(const Node&, const Node&) = default;
-
     size_t next = 0;               // All the certain transactions before this one are placed.
     std::vector<uint32_t> placed;  // The later ones that are, in order of their indexes.
     std::vector<uint32_t> placed_unknown;
@@ -109,6 +108,18 @@ class Search {
 
   static void add(std::vector<uint32_t>& set, uint32_t index) {
     set.insert(std::ranges::upper_bound(set, index), index);
+  }
+
+  // An unknown write need never take effect. So a node can do nothing that an earlier one could not, if it
+  // differs only in having used more of those.
+  bool is_new(const Node& node) {
+    auto& ways = visited_[{node.next, node.placed, node.state}];
+    const auto& used = node.placed_unknown;
+    if (std::ranges::any_of(ways, [&](const auto& way) { return std::ranges::includes(used, way); }))
+      return false;
+    std::erase_if(ways, [&](const auto& way) { return std::ranges::includes(way, used); });
+    ways.push_back(used);
+    return true;
   }
 
   // The certain transactions that may come next, and the time by which any other must have started.
@@ -160,24 +171,26 @@ class Search {
     return !is_needed;
   }
 
-  // The likeliest order is pushed last: no unknown write, and the earliest end first.
-  void expand(const Node& node, std::vector<Node>& stack) const {
+  // The likeliest comes last: no unknown write, and the earliest end first.
+  std::vector<Node> successors(const Node& node) const {
+    std::vector<Node> found;
     auto [indexes, limit] = candidates(node);
     for (uint32_t index = 0; index < unknown_.size() && unknown_[index].start <= limit; ++index) {
       if (std::ranges::binary_search(node.placed_unknown, index) || can_wait(node, index, indexes, limit))
         continue;
       if (std::optional<State> state = after(unknown_[index], node.state)) {
-        stack.push_back({node.next, node.placed, node.placed_unknown, std::move(*state)});
-        add(stack.back().placed_unknown, index);
+        found.push_back({node.next, node.placed, node.placed_unknown, std::move(*state)});
+        add(found.back().placed_unknown, index);
       }
     }
     std::ranges::sort(indexes, std::greater{}, [&](uint32_t index) { return certain_[index].end; });
     for (const uint32_t index : indexes) {
       if (std::optional<State> state = after(certain_[index], node.state)) {
-        stack.push_back({node.next, node.placed, node.placed_unknown, std::move(*state)});
-        place(stack.back(), index);
+        found.push_back({node.next, node.placed, node.placed_unknown, std::move(*state)});
+        place(found.back(), index);
       }
     }
+    return found;
   }
 
   std::string explain() const {
@@ -191,7 +204,8 @@ class Search {
   std::vector<Transaction> certain_;
   std::vector<Transaction> unknown_;
   size_t keys_ = 0;
-  std::set<Node> visited_;
+  // The sets of unknown writes with which each state has been reached.
+  std::map<std::tuple<size_t, std::vector<uint32_t>, State>, std::vector<std::vector<uint32_t>>> visited_;
   Node deepest_;
 };
 

@@ -61,6 +61,18 @@ TEST(Serial, AnUnknownTradeIsAllOrNothing) {
   EXPECT_FALSE(allowed({unknown, done(30, 31, {reads(0, 2)}), done(40, 41, {reads(1, 1)})}));
 }
 
+TEST(Serial, ManyUnknownWritesAreDecided) {
+  const auto may_see = [](uint64_t last) {
+    std::vector<Transaction> history{done(30, 31, {reads(0, 20)}), done(40, 41, {reads(0, 21)}),
+                                     done(50, 51, {reads(0, last)})};
+    for (uint64_t value = 10; value < 50; ++value)
+      history.push_back(ending(End::kUnknown, done(10, 20, {writes(0, value)})));
+    return allowed(history);
+  };
+  EXPECT_TRUE(may_see(22));
+  EXPECT_FALSE(may_see(20));
+}
+
 TEST(Serial, AFailedTradeIsNeverSeen) {
   EXPECT_TRUE(allowed({ending(End::kFailed, kTrade), done(11, 12, {reads(0, 1)})}));
   EXPECT_FALSE(allowed({ending(End::kFailed, kTrade), done(11, 12, {reads(0, 2)})}));
