@@ -119,9 +119,10 @@ void one_by_one(size_t count, const std::function<void(size_t)>& work) {
   for (size_t i = 0; i < count; ++i) work(i);
 }
 
-ArchivedKeys keys_of(const archiver::Snapshot& snapshot) {
-  // It rightly names a key whose intent has lost its anchor in an accepted loss.
+ArchivedKeys keys_of(const archiver::Snapshot& snapshot, uint64_t losses_accepted) {
   if (!snapshot.cut.is_whole) throw Violation("broken promise: no cut keeps the floor", Harm::kBrokenRule);
+  if (losses_accepted == 0 && !snapshot.cut.torn.empty())
+    throw Violation("broken promise: an intent's fate is lost", Harm::kBrokenRule);
   ArchivedKeys keys;
   const auto add = [&](std::span<const archiver::Entry> entries) {
     for (const archiver::Entry& entry : entries) {
@@ -148,7 +149,7 @@ ArchivedKeys restore_from(std::vector<Disk> disks, const View& view, archiver::W
   std::vector<archiver::NamedDisk> named;
   named.reserve(disks.size());
   for (Disk& disk : disks) named.push_back({"disk " + std::to_string(named.size()), &disk});
-  return keys_of(read_snapshot(named, view.geometry().cluster_id, wish, one_by_one));
+  return keys_of(read_snapshot(named, view.geometry().cluster_id, wish, one_by_one), view.spec.losses_accepted);
 }
 
 ArchivedKeys ArchiverProcess::after_power_cut(const View& view, archiver::Wish wish) {

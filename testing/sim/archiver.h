@@ -49,7 +49,8 @@ struct ArchivedKey {
 using ArchivedKeys = std::map<std::string, ArchivedKey>;
 
 void one_by_one(size_t count, const std::function<void(size_t)>& work);
-ArchivedKeys keys_of(const archiver::Snapshot& snapshot);
+// Only an accepted loss can take the anchor of an intent.
+ArchivedKeys keys_of(const archiver::Snapshot& snapshot, uint64_t losses_accepted);
 // It throws an archiver::Refusal if a restore would.
 ArchivedKeys restore_from(std::vector<Disk> disks, const View& view, archiver::Wish wish = {});
 

@@ -122,7 +122,7 @@ void Archives::keep_backing_up() {
   Ledger& ledger = cluster_.ledger;
   Duration rest = 5ms;
   if (backup_->is_taken()) {
-    const ArchivedKeys keys = keys_of({&*backup_});
+    const ArchivedKeys keys = keys_of({&*backup_}, cluster_.views().at({}).spec.losses_accepted);
     for (const auto& [shard, view] : cluster_.views()) record(cluster_, *backup_scan_, shard, keys);
     backup_->kill();
     ++backups_;

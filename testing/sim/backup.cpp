@@ -47,12 +47,12 @@ void BackupProcess::read(archiver::Snapshot& snapshot, archiver::Decided& decide
         archiver::Contents(disk_, up_to_instant(disk_, places_, shard, decided), std::nullopt, {}));
 }
 
-ArchivedKeys keys_of(std::initializer_list<BackupProcess*> parts) {
+ArchivedKeys keys_of(std::initializer_list<BackupProcess*> parts, uint64_t losses_accepted) {
   archiver::Snapshot snapshot;
   archiver::Decided decided;
   for (BackupProcess* part : parts) part->read(snapshot, decided);
   snapshot.cut_transactions(std::move(decided), {});
-  return keys_of(snapshot);
+  return keys_of(snapshot, losses_accepted);
 }
 
 }  // namespace tessera::sim

@@ -45,6 +45,6 @@ class BackupProcess final : public Process {
 };
 
 // What a restore of these parts would write.
-ArchivedKeys keys_of(std::initializer_list<BackupProcess*> parts);
+ArchivedKeys keys_of(std::initializer_list<BackupProcess*> parts, uint64_t losses_accepted = 0);
 
 }  // namespace tessera::sim
