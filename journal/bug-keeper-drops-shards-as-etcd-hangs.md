@@ -12,6 +12,6 @@
 
 **Tried.** Keeping a worker whose shard had fallen back meanwhile failed `OneKeepersLinkToEtcdIsSlow`, because it is slow to learn that it was deposed.
 
-**Not done.** Keeping a worker until it is deposed would close that gap, but a worker claims its shard again after a failed commit, so the two would fight.
+**Not done.** Keeping a worker until it is deposed would close that gap, but a worker claims its shard again after a failed commit, so the two would fight. [A later fix](bug-etcd-falls-silent-twice.md) did it, by barring those claims.
 
 **Tests.** The story `AKeeperPausesAsEtcdFallsSilent`, which fails with the mutant `hand_over_without_etcd`, and the script in both its forms.

@@ -62,8 +62,8 @@ class Lasting {
 // Runs a shard's worker, and shows that the worker's thread still turns.
 class WatchedWorker final : public KeeperHost::Running {
  public:
-  WatchedWorker(KeeperContext context, ShardId shard, std::atomic<bool>& alive)
-      : work_(start_worker(context, shard)) {
+  WatchedWorker(KeeperContext context, ShardId shard, Tenure& tenure, std::atomic<bool>& alive)
+      : work_(start_worker(context, shard, tenure)) {
     tasks_.spawn(show_life(context.env, alive));
   }
 
@@ -113,7 +113,8 @@ class Keeper::Impl {
     Lasting blocked;
     Duration cpu_time{0};
     bool stuck = false;
-    Time relieved_at = Time::max();  // When its shard first fell to another keeper.
+    Tenure tenure;
+    Time let_go_at = Time::max();  // Since when it has been relieved, and has not held the shard.
     std::unique_ptr<KeeperHost::Running> running;
   };
 
@@ -289,7 +290,7 @@ class Keeper::Impl {
         .in_touch = !etcd_.problem(),
         .etcd_has_spec = etcd_.has_spec(),
         .doubted = etcd_.doubted(),
-        .leads = workers_.contains(ShardId{0}),
+        .leads = workers_.contains(ShardId{0}) && !workers_.at(ShardId{0}).tenure.relieved,
         .keepers_suffice =
             most_workers_ + pulses_->shards_that_others_can_take(Fitness::kFit) >= spec.shards(),
         .traces = traces_};
@@ -324,7 +325,9 @@ class Keeper::Impl {
     const std::optional<uint32_t> seat = pulses_->seat();
     if (!seat && !is_blind_) return;
     const Sharing sharing{is_blind_ ? std::nullopt : seat, pulses_->fittest_seats(), groups_to_divide(spec)};
-    const auto is_relieved = [](const auto& entry) { return entry.second.relieved_at != Time::max(); };
+    const auto is_relieved = [](const auto& entry) {
+      return entry.second.tenure.relieved || entry.second.let_go_at != Time::max();
+    };
     if (std::exchange(sharing_, sharing) == sharing && !workers_.empty() && unattended_ == 0 &&
         std::ranges::none_of(workers_, is_relieved))
       return;
@@ -333,15 +336,18 @@ class Keeper::Impl {
     // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
     // again.
     for (auto& [shard, worker] : workers_) {
-      if (!worker.stuck && (owners.empty() || owners[shard] != seat))
-        worker.relieved_at = std::min(worker.relieved_at, env_.now());
-      if (!worker.stuck && worker.relieved_at != Time::max()) etcd_.read_soon();
+      worker.tenure.relieved = owners.empty() || owners[shard] != seat;
+      // Two keepers that are to swap shards may have no room for one more worker.
+      if (worker.stuck || (worker.tenure.holds && unattended_ == 0)) {
+        worker.let_go_at = Time::max();
+      } else if (worker.tenure.relieved) {
+        worker.let_go_at = std::min(worker.let_go_at, env_.now());
+      }
+      if (worker.let_go_at != Time::max()) etcd_.read_soon();
     }
     // A successor needs etcd, whose silence takes seconds to show.
     const Time had_etcd_at = TESSERA_MUTANT(hand_over_without_etcd) ? env_.now() : etcd_.read_at();
-    std::erase_if(workers_, [&](const auto& entry) {
-      return !entry.second.stuck && entry.second.relieved_at <= had_etcd_at;
-    });
+    std::erase_if(workers_, [&](const auto& entry) { return entry.second.let_go_at <= had_etcd_at; });
     unattended_ = 0;
     for (ShardId shard{}; shard < owners.size(); ++shard) {
       if (owners[shard] == seat && !workers_.contains(shard) && !start_worker_of(shard)) ++unattended_;
@@ -353,7 +359,7 @@ class Keeper::Impl {
     Worker& worker = workers_[shard];
     worker.running = host_.spawn([this, shard, &worker](Env& env, Coordinator& coordinator) {
       return std::make_unique<WatchedWorker>(KeeperContext{env, coordinator, host_, board_, settings_}, shard,
-                                             worker.alive);
+                                             worker.tenure, worker.alive);
     });
     if (worker.running) return true;
     workers_.erase(shard);

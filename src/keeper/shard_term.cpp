@@ -83,7 +83,7 @@ Task<bool> ShardTerm::claim() {
   if (!fits(*view)) co_return false;
   // A recovery's view has a later origin, and would not be followed by this term's drafts.
   if (after_failed_commit_ && view->origin >= after_failed_commit_->origin) after_failed_commit_.reset();
-  const bool may_draft_on = certain_ && view_.drafts != 0 && view->origin <= view_.origin;
+  const bool may_draft_on = certain_ && !deposed() && view->origin <= view_.origin;
   certain_ = false;
   if (!co_await store_.begin_term(value_of(*entries), std::move(spec), *view)) {
     certain_ = may_draft_on;  // A claim makes no generation that a draft could contradict.

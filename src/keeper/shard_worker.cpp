@@ -27,8 +27,9 @@ constexpr Duration kLongestFirstPause = 1s;
 
 class Worker final : public KeeperHost::Running {
  public:
-  Worker(KeeperContext context, ShardId shard)
+  Worker(KeeperContext context, ShardId shard, Tenure& tenure)
       : env_(context.env),
+        tenure_(tenure),
         owner_(context, shard, context.board.read()->spec.geometry),
         disturbed_(context.env) {
     tasks_.spawn(watch());
@@ -38,9 +39,9 @@ class Worker final : public KeeperHost::Running {
   // For a child that the parent's worker keeps as its ward. See ShardTerm::inherit().
   Worker(KeeperContext context, View first)
       : env_(context.env),
+        tenure_(wardship_),
         owner_(context, first.shard, first.geometry()),
-        disturbed_(context.env),
-        next_claim_(Time::max()) {
+        disturbed_(context.env) {
     owner_.inherit(std::move(first));
     scheduler_.emplace(owner_);
     tasks_.spawn(watch());
@@ -69,12 +70,14 @@ class Worker final : public KeeperHost::Running {
       permit_.reset();
       next_claim_ = env_.now() + kAfterDeposal;
     }
+    was_relieved_ = was_relieved_ || tenure_.relieved;
     // After a commit that failed, folding goes on under the old view until etcd is back.
-    if ((!scheduler_ || owner_.must_claim()) && env_.now() >= next_claim_) {
-      if (co_await owner_.claim()) scheduler_.emplace(owner_);
+    if ((!scheduler_ || owner_.must_claim() || was_relieved_) && env_.now() >= next_claim_) {
+      co_await claim();
       next_claim_ = env_.now() + kBetweenClaims;
     }
     if (!scheduler_) {
+      tell_of_hold();
       if (owner_.shard() >= owner_.geometry().shards &&
           co_await await_birth(env_, owner_.context().coordinator, owner_.shard()))
         next_claim_ = env_.now();
@@ -83,6 +86,7 @@ class Worker final : public KeeperHost::Running {
 
     if (!owner_.deposed()) co_await owner_.draft_past_failed_commit();
     View next = co_await owner_.survey([this](uint32_t member) { return scheduler_->may_be_on(member); });
+    tell_of_hold();
     if (owner_.deposed()) co_return env_.now();
     if (owner_.servers().take_lost_touch() && !TESSERA_MUTANT(keeper_trusts_its_memory)) {
       scheduler_.emplace(owner_);
@@ -113,6 +117,19 @@ class Worker final : public KeeperHost::Running {
       co_return env_.now();
     }
     co_return co_await scheduler_->step();
+  }
+
+  Task<> claim() {
+    if (tenure_.relieved) co_return;
+    tenure_.holds = true;
+    if (tenure_.relieved || !co_await owner_.claim()) co_return;
+    scheduler_.emplace(owner_);
+    was_relieved_ = false;
+  }
+
+  void tell_of_hold() {
+    tenure_.holds = (scheduler_ && !owner_.deposed() && owner_.servers().holds_most_voters()) ||
+                    std::ranges::any_of(wards_, [](const Worker& ward) { return ward.tenure_.holds.load(); });
   }
 
   // Only etcd can give the child its own keeper. Until then the one that has made it keeps it.
@@ -341,6 +358,9 @@ class Worker final : public KeeperHost::Running {
   }
 
   Env& env_;
+  Tenure wardship_{.relieved = true, .holds = true};
+  Tenure& tenure_;
+  bool was_relieved_ = false;  // In this term. Another keeper may have claimed the shard, and died.
   ShardTerm owner_;
   std::optional<Scheduler> scheduler_;
   Signal disturbed_;
@@ -363,8 +383,8 @@ class Worker final : public KeeperHost::Running {
 
 }  // namespace
 
-std::unique_ptr<KeeperHost::Running> start_worker(KeeperContext context, ShardId shard) {
-  return std::make_unique<Worker>(context, shard);
+std::unique_ptr<KeeperHost::Running> start_worker(KeeperContext context, ShardId shard, Tenure& tenure) {
+  return std::make_unique<Worker>(context, shard, tenure);
 }
 
 }  // namespace tessera

@@ -16,13 +16,14 @@ auto news(auto& view) {
 bool may_be_drafted(const View& before, const View& next) {
   // Any other field may change, so that no new one can stop a failover.
   const auto for_etcd = [](auto& view) {
-    return std::tie(view.spec.level, view.stranded, view.unproven, view.loss, view.losses_accepted,
-                    view.losses_settled, view.losses_without_backup, view.blind_loss, view.unmarked_loss);
+    return std::tie(view.spec.level, view.unproven, view.loss, view.losses_accepted, view.losses_settled,
+                    view.losses_without_backup, view.blind_loss, view.unmarked_loss);
   };
   View same = next;
   for_etcd(same) = for_etcd(before);
   if (before.level() == kOldestLevel) news(same) = news(before);
-  return !before.copies.empty() && !next.copies.empty() && !before.stranded &&
+  const bool needs_etcd = before.stranded ? before.unproven || before.level() == kOldestLevel : next.stranded;
+  return !before.copies.empty() && !next.copies.empty() && !needs_etcd &&
          archive::encode(same) == archive::encode(next) &&
          publishable(next).size() <= Directory(next.geometry()).room_for_view() && !TESSERA_MUTANT(no_drafts);
 }
@@ -35,6 +36,7 @@ std::optional<View> draft_after(const View& before, View sent, uint64_t random) 
         std::ranges::count(sent.members, member.address, &Member::address) == 1)
       member.up = before.is_up(member.id);
   }
+  if (before.level() > kOldestLevel) sent.stranded = sent.stranded && before.stranded;
   sent.voters = before.voters;
   sent.former_voters = before.former_voters;
   View informed = before;

@@ -16,7 +16,7 @@ namespace tessera {
 
 // Whether `next` changes only the epoch, the copies and their index, and the voters with them, or from level
 // 4 on the slice, the members and the spec. The level, and what is lost or given up, are decided in etcd
-// alone.
+// alone. From level 4 on, a stranded shard whose view is proven needs no etcd to serve again.
 bool may_be_drafted(const View& before, const View& next);
 
 // The draft that may follow a commit of `sent` which got no answer, whether or not etcd has taken that. There

@@ -50,6 +50,7 @@ class HeldServers {
   bool is_replaced(const Member& member) const;
   // A displaced member may be behind any address that does not answer, so it is gone only once they all do.
   bool holds_every_address() const;
+  bool holds_most_voters() const;
   // For a member that is held, which of its two places for a view holds the last one that was sent there.
   uint16_t& side(const Member& member) { return contacts_.at(find(member)->first).side; }
   // For a member that is held, what its epoch word says of its lapses.
@@ -93,7 +94,6 @@ class HeldServers {
 
   const Contacts::value_type* find(const Member& member) const;
   std::optional<uint16_t> lapses(const Contacts::value_type& entry) const;
-  bool holds_most_voters() const;
   bool counts_on(const Member& member) const;
   bool bears_silence(const ClusterHealth& health);
   bool has_turned_up_at(const ServerSpec& entry) const;

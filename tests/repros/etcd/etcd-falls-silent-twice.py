@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Servers fail over without etcd, also if it was back only for a moment between two outages.
 
 A server restarts just before that moment. In the control, etcd is back for 8 s.

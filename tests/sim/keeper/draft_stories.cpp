@@ -198,6 +198,30 @@ void two_homes_die_while_etcd_is_down(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+template <bool kIsStored>
+void a_stranded_shards_copies_return_while_etcd_is_down(Stage& stage) {
+  stage.put_some();
+  ClientProcess& client = stage.client("key");
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->machine.pause();
+  if (kIsStored) {
+    stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 5s);
+  } else {
+    stage.etcd.trouble.full = true;
+    stage.world.run_for(2s);
+  }
+  lose_etcd(stage);
+  stage.etcd.trouble.full = false;
+  for (ServerProcess* server : copies) server->machine.resume();
+  stage.world.run_for(3s);
+  expect_put(stage, client, "key", "between");
+  lose_the_home(stage, client);
+  expect_put(stage, client, "key", "after");
+  if (stage.world.dice.one_in(2)) stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+  stage.expect_value("key", "after");
+}
+
 // etcd and the old home both have the view from before the failover.
 void a_home_that_drafts_replaced_meets_the_next_keeper(Stage& stage) {
   stage.must_reach("draft found");
@@ -407,6 +431,14 @@ std::vector<Story> draft_stories() {
   return {
       {"TheHomeDiesWhileEtcdIsSlow", the_home_dies_while_etcd_is_slow, {}, {}},
       {"TwoHomesDieWhileEtcdIsDown", two_homes_die_while_etcd_is_down, {}, {}},
+      {"AStrandedShardsCopiesReturnWhileEtcdIsDown",
+       a_stranded_shards_copies_return_while_etcd_is_down<true>,
+       {},
+       {}},
+      {"EtcdFailsInTheCommitOfAStrandedShard",
+       a_stranded_shards_copies_return_while_etcd_is_down<false>,
+       {},
+       {}},
       {"AHomeThatDraftsReplacedMeetsTheNextKeeper",
        a_home_that_drafts_replaced_meets_the_next_keeper,
        {},

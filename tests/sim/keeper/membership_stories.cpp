@@ -27,6 +27,18 @@ void a_keepers_death_moves_only_its_own_shards(Stage& stage) {
   }
 }
 
+void expect_a_failover_without_etcd(Stage& stage) {
+  stage.world.run_for(8s);
+  ClientProcess& client = stage.client();
+  stage.home().kill();
+  for (int key = 0; key < 12; ++key) {
+    const Answer answer = stage.finish(stage.start(client, putting(fmt::format("new{}", key), "value")));
+    expect(answer.status == TESSERA_OK, "every shard fails over without etcd");
+  }
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+}
+
 void a_keeper_pauses_as_etcd_falls_silent(Stage& stage) {
   stage.put_some();
   stage.add_keeper();
@@ -38,15 +50,59 @@ void a_keeper_pauses_as_etcd_falls_silent(Stage& stage) {
     stage.world.run_for(2s);
     keeper.machine.resume();
   }
+  expect_a_failover_without_etcd(stage);
+}
+
+// Its connections break, so for a while it holds no server.
+void a_keeper_is_cut_off_as_etcd_falls_silent(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& keeper = stage.add_keeper();
+  stage.world.run_for(10s);
+  stage.etcd.machine().pause();
+  keeper.machine.pause();
+  for (const ServerProcess& server : stage.servers)
+    stage.network.reject(keeper.machine, server.machine, true);
+  stage.world.run_for(2s);
+  keeper.machine.resume();
+  stage.world.run_for(300ms);
+  for (const ServerProcess& server : stage.servers)
+    stage.network.reject(keeper.machine, server.machine, false);
+  expect_a_failover_without_etcd(stage);
+}
+
+// Its disk fails first, so it still answers the reads of the keeper that is to give up a shard.
+void etcd_fails_as_a_shard_changes_keepers(Stage& stage) {
+  stage.put_some();
+  stage.world.run_for(3s);
+  KeeperProcess& first = stage.keeper();
+  KeeperProcess& second = stage.add_keeper();
+  stage.await("a shard falls to the second keeper",
+              [&] { return second.health().shards > 0 || first.health().shards < 2; });
+  stage.etcd.trouble.full = true;
+  stage.world.run_for(1s);
+  stage.etcd.machine().pause();
+  stage.etcd.trouble.full = false;
+  expect_a_failover_without_etcd(stage);
+  stage.await(
+      "the keepers share the shards",
+      [&] { return count_shards(stage).size() == 2 && first.health().shards == 1; }, 8s);
+}
+
+// One keeper regains etcd sooner, and takes the other's shard for a moment.
+void etcd_falls_silent_twice(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& later = stage.add_keeper();
+  stage.world.run_for(10s);
+  stage.etcd.machine().pause();
+  stage.network.block(later.machine, stage.etcd.machine());
   stage.world.run_for(8s);
-  ClientProcess& client = stage.client();
-  stage.home().kill();
-  for (int key = 0; key < 12; ++key) {
-    const Answer answer = stage.finish(stage.start(client, putting(fmt::format("new{}", key), "value")));
-    expect(answer.status == TESSERA_OK, "every shard fails over without etcd");
-  }
   stage.etcd.machine().resume();
-  stage.etcd.restart_leases();
+  stage.await("one keeper has both shards", [&] { return count_shards(stage).size() == 1; }, 5s);
+  stage.world.run_for(50ms);
+  stage.network.unblock(later.machine, stage.etcd.machine());
+  stage.world.run_for(800ms);
+  stage.etcd.machine().pause();
+  expect_a_failover_without_etcd(stage);
 }
 
 // etcd has no quorum for 1.5 s, as during an election.
@@ -558,10 +614,13 @@ void keepers_have_unequal_limits(Stage& stage) {
 std::vector<Story> membership_stories() {
   return {
       {"AKeepersDeathMovesOnlyItsOwnShards", a_keepers_death_moves_only_its_own_shards, {.shards = 4}, {}},
-      {"AKeeperPausesAsEtcdFallsSilent",
-       a_keeper_pauses_as_etcd_falls_silent,
+      {"AKeeperPausesAsEtcdFallsSilent", a_keeper_pauses_as_etcd_falls_silent, {.shards = 2}, {}},
+      {"AKeeperIsCutOffAsEtcdFallsSilent",
+       a_keeper_is_cut_off_as_etcd_falls_silent,
        {.shards = 2},
        {"hand_over_without_etcd"}},
+      {"EtcdFailsAsAShardChangesKeepers", etcd_fails_as_a_shard_changes_keepers, {.shards = 2}, {}},
+      {"EtcdFallsSilentTwice", etcd_falls_silent_twice, {.shards = 2}, {}},
       {"TheHomeAKeeperAndEtcdsLeaderGoTogether",
        the_home_a_keeper_and_etcds_leader_go_together,
        {.shards = 2},

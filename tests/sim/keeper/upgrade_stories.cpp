@@ -138,6 +138,10 @@ Task<> pulse_as_an_old_keeper(Stage& stage) {
 void an_old_keeper_remains(Stage& stage) {
   stage.world.run_for(2s);  // For a first report on each shard.
   stage.spawn(pulse_as_an_old_keeper(stage));
+  // That pulse takes no shard from anybody. So its share shows only in what a new keeper leaves alone.
+  stage.keeper().kill();
+  stage.add_keeper();
+  stage.world.run_for(8s);
   const auto unattended = [&] {
     stage.world.run_for(7s);
     return stage.run(stage.inspect()).unattended_shards();
