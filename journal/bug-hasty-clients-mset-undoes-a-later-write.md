@@ -12,4 +12,4 @@
 
 **Cost.** Others' commands on those keys wait for them.
 
-**Tests.** The script, which [can still fail on crowded cores](bug-unseen-close-undoes-a-later-write.md), and `Abandoned.TheMsetOfAClientThatLeavesSoonUndoesNoLaterWrite`.
+**Tests.** The script, which on crowded cores also needs [a later fix](bug-unseen-close-undoes-a-later-write.md), and `Abandoned.TheMsetOfAClientThatLeavesSoonUndoesNoLaterWrite`.

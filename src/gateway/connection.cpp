@@ -68,6 +68,7 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       recheck_(loop, [this] { wake_.soon(); }),
       look_(loop, [this] { see_if_client_waits(); }),
       linger_(loop, [this] { on_writable(); }),
+      slow_(loop, [this] { doubt_slow_writes(); }),
       window_(session_, wake_),
       read_bytes_(kLeastReadBytes),
       socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)),
@@ -92,23 +93,53 @@ Guarded::View Connection::view() {
           .never_resends = session_.never_resends};
 }
 
-void Connection::on_abandoned() {
-  window_.doubt_writes();
-  // The client may go on elsewhere, and the library orders only what it has been given.
-  if (session_.channel.holds_keys()) return;
-  if (session_.executing) session_.channel.hold_key(*session_.executing);
-  if (!is_next_ || resolved_ == nullptr || !resolved_->has(Command::kWrites)) return;
-  const Args args = Envelope(parser_.args(in_.bytes())).words.from(1);
-  if (is_queued(*resolved_) || !resolved_->key_of(args)) return;
-  const size_t stride = resolved_->stride(args);
-  for (size_t i = 0; i < args.size(); i += stride)
-    session_.channel.hold_key(*resolved_->key_of(args.from(i, stride)));
+void Connection::doubt_writes(Doubt doubt, Time arrived_by) {
+  window_.doubt_writes(doubt, arrived_by);
+  if (!has_next_write()) return;
+  Turn& turn = session_.channel.turn();
+  if (doubt == Doubt::kLeft) turn.take_by(arrived_by);
+  // Any flush is slow.
+  if (!turn.time() || (doubt == Doubt::kSlow && session_.job_key == UnsettledKeys::kEveryKey)) return;
+  turn.doubt(turn.hold(), *turn.time(), doubt, [this] { return keys_of_next_write(); });
 }
 
-void Connection::release_keys() {
-  if (!session_.channel.holds_keys() || session_.executing) return;
-  window_.doubt_writes();
-  session_.channel.release_keys();
+// A hold may be made early, because it applies only to commands that come kPatience after its own.
+void Connection::doubt_slow_writes() {
+  if (idle() && !is_next_) return;
+  doubt_writes(Doubt::kSlow, now());
+  session_.channel.turn().yield_if_stuck(window_.awaited_keys());
+  wake_.soon();
+}
+
+bool Connection::has_next_write() const {
+  if (!jobs_.empty()) return session_.job_key.has_value();
+  return is_next_ && resolved_ != nullptr && resolved_->has(Command::kWrites) && session_.authenticated &&
+         !is_queued(*resolved_) && resolved_->key_of(next_args());
+}
+
+UnsettledKeys::Keys Connection::keys_of_next_write() const {
+  if (session_.job_key) return {*session_.job_key};
+  const Args args = next_args();
+  const size_t stride = resolved_->stride(args);
+  UnsettledKeys::Keys keys(args.size() / stride);
+  for (size_t i = 0; i < keys.size(); ++i)
+    keys[i] = UnsettledKeys::key_of(*resolved_->key_of(args.from(i * stride, stride)));
+  return keys;
+}
+
+void Connection::end_turn() {
+  if (session_.job_key) return;
+  Turn& turn = session_.channel.turn();
+  if (turn.hold()) window_.doubt_writes(turn.hold()->terms().bars_reads ? Doubt::kLeft : Doubt::kSlow);
+  turn.end();
+}
+
+// It refuses nothing, so it need not wait for the guard's judgement.
+void Connection::note_close() {
+  if (std::exchange(has_noted_close_, true)) return on_abandoned();
+  const Time at = now();
+  doubt_writes(Doubt::kLeft, at - socket_->since_received());
+  session_.shared.closes.forget(socket_->descriptor(), session_.id);
 }
 
 void Connection::doubt_writes_if_resendable() {
@@ -128,6 +159,7 @@ void Connection::on_readable() {
   if (received.bytes > 0) {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
+    session_.channel.turn().note_arrival();
     client_waits_ = has_paused_ = false;
     active_ |= !session_.quitting;
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
@@ -182,7 +214,9 @@ void Connection::pump() {
   window_.retire(out_);
   look_for_short_pause();
   start_commands();
-  if (end_of_input_) on_abandoned();  // It refuses nothing, so it need not wait for the guard's judgement.
+  if (end_of_input_ || has_noted_close_ || (!reading_ && session_.shared.closes.has_found(session_.id)))
+    note_close();
+  if (!slow_.armed() && (!idle() || is_next_)) slow_.after(Turn::kPatience);
   control_shedding();
   if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
     const bool was_full = output_full();
@@ -195,7 +229,7 @@ void Connection::pump() {
   control_reading();
   guard_.after_turn();
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
-            guard_.held_bytes() + session_.channel.held_bytes());
+            guard_.held_bytes() + session_.channel.turn().held_bytes());
 
   if (!may_close()) return;
   guard_.note_end();
@@ -287,7 +321,7 @@ void Connection::start_commands() {
       is_next_ = !refusing && !blocked;
       break;
     }
-    release_keys();
+    end_turn();
     guard_.note_next();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     in_.drop(step.bytes);
@@ -295,7 +329,7 @@ void Connection::start_commands() {
     parser_.next();
     resolved_ = nullptr;
   }
-  if (!is_next_) release_keys();
+  if (!is_next_) end_turn();
   if (started == 0) return;
   session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
   stuck_since_.reset();
@@ -426,7 +460,8 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
 
 Task<> Connection::run_job(Task<> job) {
   co_await job;
-  release_keys();
+  session_.job_key.reset();
+  end_turn();
   out_.take(lone_text_);
   wake_.soon();
 }
@@ -468,6 +503,7 @@ void Connection::send() {
 
 void Connection::hang_up() {
   guard_.note_hang_up();
+  note_close();
   socket_.reset();
   end_of_input_ = true;
   session_.quitting = session_.ending = true;

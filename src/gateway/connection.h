@@ -29,11 +29,18 @@ class Connection final : StreamEvents, Guarded {
   void on_writable() override;
   View view() override;
   void on_reset() override { shedding_ = true; }
-  void on_abandoned() override;
+  void on_abandoned() override { doubt_writes(Doubt::kLeft, now()); }
   void on_unproven_resend() override { session_.shared.unsettled.ask_all_threads(); }
 
-  // For when the command that was running alone has ended, or has given the library all of its keys.
-  void release_keys();
+  // Holds the keys of the writes that are in flight or next. The client had sent them all by `arrived_by`.
+  void doubt_writes(Doubt doubt, Time arrived_by);
+  void doubt_slow_writes();
+  Args next_args() const { return Envelope(parser_.args(in_.bytes())).words.from(1); }
+  bool has_next_write() const;
+  UnsettledKeys::Keys keys_of_next_write() const;
+  // For when the command that was being started has ended, or has given the library all of its keys.
+  void end_turn();
+  void note_close();
   void see_if_client_waits();
   void end_sending();
   void pump();
@@ -79,6 +86,7 @@ class Connection final : StreamEvents, Guarded {
   Timer recheck_;  // For rules that depend on time alone.
   Timer look_;
   Timer linger_;
+  Timer slow_;
   Window window_;
   uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
   uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
@@ -99,6 +107,7 @@ class Connection final : StreamEvents, Guarded {
   bool socket_drained_ = true;
   bool socket_full_ = false;
   bool end_of_input_ = false;  // The client has closed its side, and may have gone.
+  bool has_noted_close_ = false;
   bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
   bool has_paused_ = false;    // The same for a shorter while, with all its replies read.
   bool reading_ = true;

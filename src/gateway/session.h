@@ -13,7 +13,7 @@ namespace tessera::gateway {
 
 struct Session {
   Session(Backend& backend, Interpreter& of_thread, Guard& own_guard, Shared& all, uint64_t number)
-      : shared(all), channel(backend, all), interpreter(of_thread), guard(own_guard), id(number) {}
+      : shared(all), channel(backend, all, number), interpreter(of_thread), guard(own_guard), id(number) {}
 
   Shared& shared;
   Channel channel;
@@ -26,7 +26,7 @@ struct Session {
   bool authenticated = shared.settings.password.empty();
   std::string name;
   Multi multi;
-  std::optional<std::string> executing;  // The key that an EXEC in flight may write.
+  std::optional<UnsettledKeys::Key> job_key;  // The one that the job in flight may write.
   SessionScripts scripts{shared.scripts};
   Sending starting;             // The command that is being started, or was last.
   std::string request_id;       // Of that command, if it came with ONCE.

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <string>
 
+#include "gateway/execute/close_watch.h"
 #include "gateway/execute/unsettled.h"
 #include "gateway/guard/guard.h"
 #include "gateway/memory.h"
@@ -37,6 +38,7 @@ struct Shared {
   GuardMemory guards{settings.buffer_bytes};
   ScriptCache scripts;
   UnsettledKeys unsettled;
+  CloseWatch closes;
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};

@@ -28,6 +28,7 @@ void Worker::await_store(std::chrono::steady_clock::time_point deadline) {
 void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
+  shared_.closes.watch(socket.get(), id);
   loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
     connections_.try_emplace(id, loop_, std::move(*held), *backend_, interpreter_, shared_, id, caught_up_at_,
                              [this, id] {
@@ -98,7 +99,7 @@ Task<> Worker::tend(Backend& backend) {
 Task<> Worker::probe(Backend& backend) {
   Shared uncounted{shared_.settings};
   for (;; co_await sleep_for(loop_, kBetweenProbes)) {
-    Channel channel(backend, uncounted);
+    Channel channel(backend, uncounted, 0);
     const tessera_result result = co_await channel.ask(Request::get(kProbeKey));
     const std::scoped_lock lock(mutex_);
     problem_ = failed(result.status) ? std::optional<std::string>(result.message) : std::nullopt;

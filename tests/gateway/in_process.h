@@ -19,6 +19,9 @@ inline std::string repeat(const std::string& text, size_t count) {
 }
 inline auto is_error(const std::string& start) { return testing::StartsWith("-" + start); }
 
+// Has the effect of the key "release", for when the gateway lets no write through.
+void release_the_store();
+
 class InProcess {
  public:
   explicit InProcess(Settings settings = {})

@@ -7,6 +7,7 @@
 //   cut:    every request ends as unavailable at once
 //   held:   requests wait until the key "release" exists
 //   stuck:  only writes do
+//   freeze: the first thread to delete one stores "frozen", and stands still for as long
 //   tied:   one of two clocks is ten minutes ahead
 //   apart:  no transaction can hold it
 //   late:   a put ends as unknown, and is applied just before the key's next write
@@ -14,12 +15,14 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <list>
 #include <map>
 #include <mutex>
 #include <set>
 
 #include "base/random.h"
+#include "gateway/in_process.h"
 #include "net/descriptor.h"
 #include "tessera/tessera.hpp"
 #include "verbs/env.h"
@@ -84,6 +87,10 @@ struct Data {
   std::set<std::pair<std::string, std::string>> declined_ids;
   std::map<std::string, std::string> late_puts;
   uint64_t versions = 0;
+  bool has_frozen = false;
+  std::atomic<bool> released = false;
+
+  bool is_released() const { return released || keys.contains("release"); }
 
   void write(const std::string& key, std::string value, int64_t expires_at_ms) {
     marks.erase(key);
@@ -92,8 +99,14 @@ struct Data {
 
   bool holds(const Pending& pending) {
     const std::scoped_lock lock(mutex);
-    return (pending.touches("held:") || (pending.touches("stuck:") && writes(pending))) &&
-           !keys.contains("release");
+    return (pending.touches("held:") || (pending.touches("stuck:") && writes(pending))) && !is_released();
+  }
+
+  void freeze() {
+    std::unique_lock lock(mutex);
+    if (std::exchange(has_frozen, true)) return;
+    write("frozen", "", 0);
+    while (!is_released()) std::condition_variable().wait_for(lock, 1ms);
   }
 
   tessera_version mark(const std::string& key) {
@@ -219,6 +232,8 @@ std::shared_ptr<Data> shared_data() {
 
 }  // namespace
 
+void tessera::gateway::release_the_store() { shared_data()->released = true; }
+
 struct tessera_client {
   std::shared_ptr<Data> data = shared_data();
   tessera::net::Descriptor never_readable{::eventfd(0, EFD_CLOEXEC)};
@@ -238,6 +253,7 @@ void tessera_close(tessera_client* client) { delete client; }
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
   Pending pending = copy_of(*request);
+  if (request->op == TESSERA_DELETE && pending.touches("freeze:")) client->data->freeze();
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
   if (pending.times_out() && !pending.touches("cut:")) due += request->timeout_ms * 1ms;
   if (pending.touches("slow:")) due += 100ms;

@@ -24,9 +24,8 @@ Task<> execute(Multi multi, Session& session) {
   Charge commands(session.memory);
   commands.set(multi.held_bytes());
   session.scripts.begin_exec();
-  if (batch.writes()) session.executing = multi.key;
+  if (batch.writes() && multi.key) session.job_key = UnsettledKeys::key_of(*multi.key);
   co_await batch.execute();
-  session.executing.reset();
   session.scripts.end_exec(failed(batch.status()) || batch.repeated());
   if (failed(batch.status())) session.multi.interrupt(multi.watch);
   batch.retire(session.output);

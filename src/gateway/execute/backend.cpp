@@ -11,11 +11,17 @@ constexpr size_t kMostScannedKeys = 2048;
 
 }  // namespace
 
+// A write that has ended as unknown may still be applied, and a read does not change that. Its client would
+// read the old value, send the command again, and have it applied twice. The same library client's next write
+// of the key does settle it, even one that changes nothing. So this makes such a write, and holds the key
+// meanwhile.
 class Backend::Settling final : Waiter {
  public:
   Settling(Backend& backend, Bytes key, UnsettledKeys& unsettled)
-      : backend_(backend), key_(key), unsettled_(unsettled), next_try_(backend.loop_, [this] { submit(); }) {
-    unsettled_.add(UnsettledKeys::hold_of(key_));
+      : backend_(backend),
+        key_(key),
+        hold_(unsettled, 0, {UnsettledKeys::key_of(key)}, {}),
+        next_try_(backend.loop_, [this] { submit(); }) {
     next_try_.soon();
   }
 
@@ -35,13 +41,12 @@ class Backend::Settling final : Waiter {
   void on_result(const tessera_result& result) override {
     if (!covers_all_ || is_temporary(result.status) || result.status == TESSERA_UNKNOWN)
       return next_try_.after(kBetweenTries);
-    unsettled_.remove(UnsettledKeys::hold_of(key_));
     backend_.settling_.erase(backend_.settling_.find(key_));
   }
 
   Backend& backend_;
   const std::string key_;
-  UnsettledKeys& unsettled_;
+  UnsettledKeys::Hold hold_;  // Of no connection, so that all wait for it.
   Timer next_try_;
   bool covers_all_ = false;
 };

@@ -19,13 +19,6 @@ struct Asking final : Waiter, std::suspend_always {
   }
 };
 
-bool touches(const tessera_request& request, const UnsettledKeys& keys, UnsettledKeys::Turn turn) {
-  if (request.op == TESSERA_SCAN || request.op == TESSERA_SYNC) return false;
-  return std::ranges::any_of(
-      request.step_count > 0 ? std::span(request.steps, request.step_count) : std::span(&request, 1),
-      [&](const tessera_request& each) { return keys.is_held_before(view_of(each.key), turn); });
-}
-
 }  // namespace
 
 tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
@@ -38,8 +31,11 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   const tessera_request& last = request.step_count > 0 ? request.steps[request.step_count - 1] : request;
   if (last.op == TESSERA_PUT || last.op == TESSERA_DELETE || last.op == TESSERA_UPDATE)
     last_written_ = view_of(last.key);
+  const Turn::Admission admission = turn_.admit(request, busy_since_.value_or(Time::max()));
+  if (admission == Turn::Admission::kOvertaken)
+    return refuse(TESSERA_UNAVAILABLE, "while it waited for one of its keys, a later command wrote another");
   const tessera_status status =
-      touches(request, shared_.unsettled, turn_) ? TESSERA_BUSY : backend_.submit(request, waiter);
+      admission == Turn::Admission::kLater ? TESSERA_BUSY : backend_.submit(request, waiter);
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
     return status;
@@ -62,22 +58,6 @@ void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (is_temporary(result.status)) ++shared_.unavailable;
   const bool slow = env().now() - submitted_at > std::min(shared_.settings.timeout() / 2, kSlowFailure);
   if (slow || is_temporary(result.status)) shed();
-}
-
-UnsettledKeys::Hold Channel::hold(Bytes key) {
-  if (held_++ == 0) turn_ = shared_.unsettled.next_turn();
-  const UnsettledKeys::Hold hold = UnsettledKeys::hold_of(key, turn_);
-  shared_.unsettled.add(hold);
-  return hold;
-}
-
-void Channel::release(UnsettledKeys::Hold hold) {
-  shared_.unsettled.remove(hold);
-  if (--held_ == 0) turn_ = UnsettledKeys::kLast;
-}
-
-void Channel::release_keys() {
-  for (const UnsettledKeys::Hold& hold : std::exchange(holds_, {})) release(hold);
 }
 
 Task<tessera_result> Channel::ask(tessera_request request) {

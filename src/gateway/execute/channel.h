@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "gateway/execute/backend.h"
-#include "gateway/shared.h"
+#include "gateway/execute/turn.h"
 
 namespace tessera::gateway {
 
@@ -13,7 +13,8 @@ class Channel {
   // The longest wait when submit() finds no room.
   static constexpr Duration kRetryAfter = 1ms;
 
-  Channel(Backend& backend, Shared& shared) : backend_(backend), shared_(shared) {}
+  Channel(Backend& backend, Shared& shared, uint64_t connection)
+      : backend_(backend), shared_(shared), turn_(backend.env(), shared, connection) {}
 
   // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: see await_room(). Otherwise refusal() is the result.
   tessera_status submit(tessera_request& request, Waiter& waiter);
@@ -24,14 +25,6 @@ class Channel {
   void observe(const tessera_result& result, Time submitted_at);
   // To be told of each key of a write that has ended as unknown, before its client is.
   void observe_unknown(Bytes key) { backend_.settle(key, shared_.unsettled); }
-  // Keeps other connections' commands off a key that this one may yet write.
-  UnsettledKeys::Hold hold(Bytes key);
-  void release(UnsettledKeys::Hold hold);
-  // The same for the keys of the command that runs alone.
-  void hold_key(Bytes key) { holds_.push_back(hold(key)); }
-  void release_keys();
-  bool holds_keys() const { return !holds_.empty(); }
-  size_t held_bytes() const { return holds_.size() * kBytesOfAHold; }
   // To be told of a command that has been refused for lack of memory.
   void observe_shortage() { observe({.status = TESSERA_UNAVAILABLE}, env().now()); }
 
@@ -48,11 +41,10 @@ class Channel {
   Task<tessera_result> sync_writes(uint64_t loss_mark, uint32_t timeout_ms);
 
   int64_t time_ms() const { return backend_.time_ms(); }
+  Turn& turn() { return turn_; }
   Env& env() const { return backend_.env(); }
 
  private:
-  static constexpr size_t kBytesOfAHold = 96;
-
   tessera_status refuse(tessera_status status, const char* message);
 
   Backend& backend_;
@@ -60,9 +52,7 @@ class Channel {
   Backend::Place place_;
   std::optional<Time> busy_since_;
   bool shedding_ = false;
-  std::vector<UnsettledKeys::Hold> holds_;
-  size_t held_ = 0;  // Those, and the ones that callers keep.
-  UnsettledKeys::Turn turn_ = UnsettledKeys::kLast;
+  Turn turn_;
   std::string last_written_;
   tessera_result refusal_{};
 };

@@ -24,10 +24,11 @@ SeveralKeys::SeveralKeys(const Command& command, Session& session, Timer& wake)
       reply_charge_(session.memory) {}
 
 SeveralKeys::Progress SeveralKeys::advance(Args args) {
-  if (weighing_.in_flight > 0) return Progress::kRunning;
+  if (command_.has(Command::kWrites)) session_.channel.turn().take();
+  if (!weighings_.empty()) return Progress::kRunning;
   if (progress_ == Progress::kRunning && !in_flight_)
     command_.has(Command::kWrites) ? weigh(args) : submit(args);
-  if (weighing_.in_flight > 0) return Progress::kRunning;
+  if (!weighings_.empty()) return Progress::kRunning;
   if (progress_ == Progress::kAnswered) session_.output.take(reply_);
   return progress_;
 }
@@ -50,27 +51,34 @@ tessera_status SeveralKeys::send(tessera_request request, Waiter& waiter) {
 
 void SeveralKeys::weigh(Args args) {
   const size_t stride = command_.stride(args);
-  const size_t until = std::min(args.size() / stride, 2 * weighing_.asked + kFirstKeysToWeigh);
-  if (args.total_bytes() + weighing_.bytes > kMaxWrittenBytes) {
+  const size_t until = std::min(args.size() / stride, 2 * asked_keys_ + kFirstKeysToWeigh);
+  if (args.total_bytes() + weighed_bytes_ > kMaxWrittenBytes) {
     begun_at_ = session_.channel.env().now();
     progress_ = Progress::kUnfit;
     return;
   }
-  if (weighing_.asked == until) return submit(args);
-  while (weighing_.asked < until &&
-         send(Request::get(args[weighing_.asked * stride]), weighing_) == TESSERA_OK) {
-    ++weighing_.asked;
-    ++weighing_.in_flight;
+  if (asked_keys_ == until) return submit(args);
+  for (; asked_keys_ < until; ++asked_keys_) {
+    const Bytes key = args[asked_keys_ * stride];
+    if (send(Request::get(key), weighings_.emplace_back(*this, key)) != TESSERA_OK)
+      return weighings_.pop_back();
   }
 }
 
-void SeveralKeys::Weighing::on_result(const tessera_result& result) {
-  bytes += result.value.size;
-  if (is_temporary(result.status) && owner.progress_ == Progress::kRunning) {
-    owner.finish(result);
-    owner.session_.channel.observe(result, *owner.begun_at_);
+void SeveralKeys::on_weighed(const Weighing& weighing, const tessera_result& result) {
+  weighings_.erase(std::ranges::find(weighings_, &weighing, [](const Weighing& each) { return &each; }));
+  weighed_bytes_ += result.value.size;
+  if (is_temporary(result.status) && progress_ == Progress::kRunning) {
+    finish(result);
+    session_.channel.observe(result, *begun_at_);
   }
-  if (--in_flight == 0) owner.wake_.soon();
+  if (weighings_.empty()) wake_.soon();
+}
+
+UnsettledKeys::Keys SeveralKeys::awaited_keys() const {
+  UnsettledKeys::Keys keys;
+  for (const Weighing& weighing : weighings_) keys.push_back(weighing.key);
+  return keys;
 }
 
 void SeveralKeys::submit(Args args) {

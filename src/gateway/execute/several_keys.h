@@ -1,6 +1,7 @@
 // An MGET, MSET, DEL, UNLINK or EXISTS of several keys, as one transaction.
 #pragma once
 
+#include <list>
 #include <vector>
 
 #include "gateway/command/command.h"
@@ -26,22 +27,22 @@ class SeveralKeys final : Waiter {
   Progress advance(Args args);
   bool has_begun() const { return begun_at_.has_value(); }
   bool is_guarded() const { return sending_.fingerprint.writes; }
+  UnsettledKeys::Keys awaited_keys() const;
 
  private:
-  // Gets the keys of a write, a few at a time, to learn how large their values are.
+  // A write gets its keys, a few at a time, to learn how large their values are.
   struct Weighing final : Waiter {
-    explicit Weighing(SeveralKeys& of) : owner(of) {}
-    void on_result(const tessera_result& result) override;
+    Weighing(SeveralKeys& of, Bytes name) : owner(of), key(UnsettledKeys::key_of(name)) {}
+    void on_result(const tessera_result& result) override { owner.on_weighed(*this, result); }
 
     SeveralKeys& owner;
-    size_t asked = 0;
-    size_t in_flight = 0;
-    size_t bytes = 0;
+    const UnsettledKeys::Key key;
   };
 
   Duration time_left() const;
   tessera_status send(tessera_request request, Waiter& waiter);
   void weigh(Args args);
+  void on_weighed(const Weighing& weighing, const tessera_result& result);
   void submit(Args args);
   void on_result(const tessera_result& result) override;
   void finish(tessera_result result);
@@ -54,7 +55,9 @@ class SeveralKeys final : Waiter {
   std::vector<uint8_t> steps_of_keys_;  // A key that is named twice has one step.
   std::vector<std::string> written_keys_;
   std::optional<Time> begun_at_;
-  Weighing weighing_{*this};
+  std::list<Weighing> weighings_;  // Those in flight.
+  size_t asked_keys_ = 0;
+  size_t weighed_bytes_ = 0;
   bool in_flight_ = false;
   Progress progress_ = Progress::kRunning;
   std::string reply_;

@@ -1,7 +1,5 @@
-// A write that has ended as unknown may still be applied, and a read does not change that. Its client would
-// read the old value, send the command again, and have it applied twice. The same library client's next write
-// of the key does settle it, even one that changes nothing. So the gateway makes such a write, and all its
-// threads hold back their commands on the key meanwhile.
+// The keys of writes that may yet be applied, although their clients may have stopped waiting and gone on.
+// The library orders only what one thread has given it, so later commands on those keys wait in the gateway.
 #pragma once
 
 #include <atomic>
@@ -9,76 +7,87 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <span>
 #include <thread>
+#include <vector>
 
 #include "base/bytes.h"
+#include "verbs/env.h"
 
 namespace tessera::gateway {
 
 // Any thread may use it.
 class UnsettledKeys {
  public:
-  // A command that has not ended may hold its keys too. It waits only for holds with earlier turns.
-  using Turn = uint64_t;
-  static constexpr Turn kFirst = 0;
-  static constexpr Turn kLast = ~Turn{0};
-  using Hold = std::pair<size_t, Turn>;
-  static Hold hold_of(Bytes key, Turn turn = kFirst) { return {std::hash<Bytes>()(key), turn}; }
+  using Key = size_t;
+  using Keys = std::vector<Key>;
+  // A hold of this is one of all keys, against writes.
+  static constexpr Key kEveryKey = 0;
+  static Key key_of(Bytes key) { return std::hash<Bytes>()(key); }
 
-  Turn next_turn() { return ++turns_; }
+  // A command waits only for other connections' holds from before its turn. No hold is from before the turn
+  // of its own command, so no two commands wait for each other.
+  struct Terms {
+    Time since = Time::min();
+    bool bars_reads = true;
 
-  void add(Hold hold) {
-    const std::scoped_lock lock(mutex_);
-    holds_.insert(hold);
-    ++count_;
-  }
+    bool operator==(const Terms&) const = default;
+  };
 
-  void remove(Hold hold) {
-    const std::scoped_lock lock(mutex_);
-    holds_.erase(holds_.find(hold));
-    --count_;
-  }
+  // For one thread.
+  class Hold {
+   public:
+    Hold(UnsettledKeys& all, uint64_t connection, Keys keys, Terms terms);
+    Hold(const Hold&) = delete;
+    Hold& operator=(const Hold&) = delete;
+    ~Hold();
 
-  bool is_held_before(Bytes key, Turn turn) const {
-    if (count_ == 0) return false;
-    const std::scoped_lock lock(mutex_);
-    const auto first = holds_.lower_bound(hold_of(key));
-    return !asked_.empty() || (first != holds_.end() && *first < hold_of(key, turn));
-  }
+    const Terms& terms() const { return terms_; }
+    size_t key_count() const { return keys_.size(); }
+    // Takes on whichever of the terms are stricter.
+    void tighten(Terms terms);
+    // Lets later commands on its other keys pass. Its own write must not have begun.
+    void yield_all_but(Keys kept);
+    // Ends that. Returns false if one has passed, and then its own write must never begin.
+    bool stand_firm();
+
+   private:
+    friend UnsettledKeys;
+
+    void enter();
+    void withdraw();
+
+    UnsettledKeys& all_;
+    const uint64_t connection_;
+    Keys keys_;  // Sorted.
+    Terms terms_;
+    std::optional<Keys> kept_;
+    bool is_overtaken_ = false;
+  };
+
+  struct Asker {
+    uint64_t connection = 0;
+    Time turn;
+    bool writes = false;
+  };
+
+  bool empty() const { return count_ == 0; }
+  // Whether a request may go to the library now. If so, it has overtaken the holds that yield to it.
+  bool admit(std::span<const Key> keys, const Asker& asker);
 
   // A resend can get UNKNOWN before its first sending's thread has seen that client leave. So every thread is
   // asked to add the keys of such writes as it has in flight, and any key counts as unsettled until all have
   // answered.
-  void ask_all_threads() {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& [thread, ask] : threads_) {
-      if (!asked_.insert(thread).second) continue;
-      ++count_;
-      ask();
-    }
-  }
-
+  void ask_all_threads();
   // `ask` is called on any thread, and must have this one call answer().
-  void join(std::function<void()> ask) {
-    const std::scoped_lock lock(mutex_);
-    threads_[std::this_thread::get_id()] = std::move(ask);
-  }
-
-  void answer() {
-    const std::scoped_lock lock(mutex_);
-    count_ -= asked_.erase(std::this_thread::get_id());
-  }
-
-  void leave() {
-    const std::scoped_lock lock(mutex_);
-    threads_.erase(std::this_thread::get_id());
-    count_ -= asked_.erase(std::this_thread::get_id());
-  }
+  void join(std::function<void()> ask);
+  void answer();
+  void leave();
 
  private:
-  mutable std::mutex mutex_;
-  std::multiset<Hold> holds_;
-  std::atomic<Turn> turns_ = kFirst;
+  std::mutex mutex_;
+  std::set<std::tuple<Key, Time, Hold*>> by_key_;
+  std::set<Hold*> large_;  // Those with too many keys to list each.
   std::map<std::thread::id, std::function<void()>> threads_;
   std::set<std::thread::id> asked_;
   std::atomic<size_t> count_ = 0;  // Of the holds and the threads that have been asked.

@@ -105,6 +105,7 @@ bool Window::start_key(const Command& command, Args args, bool last) {
     return false;
   }
   if (leader != nullptr) leader->follower = operation.get();
+  operation->turn = session_.channel.turn().time().value_or(woken_at_);
   operation->reply_bytes = 0;
   writes_ += next_arg_ == 0 && operation->batch.is_guarded() ? 1 : 0;
   command_bytes_ += operation->args.bytes();
@@ -128,10 +129,12 @@ bool Window::read_again(Operation& operation) {
   return true;
 }
 
-void Window::doubt_writes() {
+void Window::doubt_writes(Doubt doubt, Time arrived_by) {
   for (const std::unique_ptr<Operation>& operation : queue_) {
-    if (!operation->done && operation->batch.writes() && !operation->hold)
-      operation->hold = session_.channel.hold(operation->batch.key());
+    if (operation->done || !operation->batch.writes()) continue;
+    session_.channel.turn().doubt(operation->hold, std::min(operation->turn, arrived_by), doubt, [&] {
+      return UnsettledKeys::Keys{UnsettledKeys::key_of(operation->batch.key())};
+    });
   }
 }
 
@@ -145,7 +148,7 @@ void Window::note_running(Operation& operation) {
 
 void Window::finish(Operation& operation, const tessera_result& result) {
   if (order_->on_result(operation, result)) operation.batch.finish(result);
-  if (const auto hold = std::exchange(operation.hold, {})) session_.channel.release(*hold);
+  operation.hold.reset();
   operation.done = true;
   --running_;
   const size_t reply_bytes = operation.batch.replies().size();

@@ -9,6 +9,7 @@
 #include "gateway/execute/batch.h"
 #include "gateway/execute/joined_reply.h"
 #include "gateway/execute/several_keys.h"
+#include "gateway/execute/turn.h"
 
 namespace tessera::gateway {
 
@@ -27,6 +28,7 @@ struct Operation final : Waiter {
   bool done = false;
   bool put_off = false;  // A read whose answer had no room. It is asked again when its turn has come.
   bool fetches = false;
+  Time turn;  // Of a write.
   std::optional<UnsettledKeys::Hold> hold;
   size_t reply_bytes = 0;
 
@@ -88,7 +90,11 @@ class Window {
   bool read_again(Operation& operation);
 
   // Holds later commands on the keys of the writes in flight back, until those have ended.
-  void doubt_writes();
+  void doubt_writes(Doubt doubt, Time arrived_by = Time::max());
+  // Those keys of a write that has yet to begin for which the store has not answered.
+  UnsettledKeys::Keys awaited_keys() const {
+    return several_keys_ ? several_keys_->awaited_keys() : UnsettledKeys::Keys();
+  }
 
   // The connection has received more bytes.
   void note_arrival() { ++arrival_; }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: quiet
 """A save that redis-py has sent again does not undo what its client stores next, whatever its timeout.
 
 The home stalls until it fails over. Each game saves two keys with MSET, which times out after 80 ms and is

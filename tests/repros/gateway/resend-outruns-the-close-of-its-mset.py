@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A resent MSET does not undo a later write, even if the stall ends just as its client times out.
 
 A standby stalls for about as long as redis-py's timeout. The resend and the game's next SET end OK on one

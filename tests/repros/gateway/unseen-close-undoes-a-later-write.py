@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A save that a client has sent again does not undo what it stores next, even if its close goes unseen.
 
 The home stalls until it fails over. Each game gives up on an MSET several times, and then stores a purchase

@@ -1,0 +1,108 @@
+#include "gateway/execute/unsettled.h"
+
+#include <algorithm>
+
+namespace tessera::gateway {
+namespace {
+
+constexpr size_t kMostListedKeys = 256;
+
+}  // namespace
+
+UnsettledKeys::Hold::Hold(UnsettledKeys& all, uint64_t connection, Keys keys, Terms terms)
+    : all_(all), connection_(connection), keys_(std::move(keys)), terms_(terms) {
+  std::ranges::sort(keys_);
+  const std::scoped_lock lock(all_.mutex_);
+  enter();
+  ++all_.count_;
+}
+
+UnsettledKeys::Hold::~Hold() {
+  const std::scoped_lock lock(all_.mutex_);
+  withdraw();
+  --all_.count_;
+}
+
+void UnsettledKeys::Hold::enter() {
+  if (keys_.size() > kMostListedKeys) {
+    all_.large_.insert(this);
+  } else {
+    for (const Key key : keys_) all_.by_key_.emplace(key, terms_.since, this);
+  }
+}
+
+void UnsettledKeys::Hold::withdraw() {
+  if (all_.large_.erase(this) > 0) return;
+  for (const Key key : keys_) all_.by_key_.erase({key, terms_.since, this});
+}
+
+void UnsettledKeys::Hold::tighten(Terms terms) {
+  terms = {std::min(terms.since, terms_.since), terms.bars_reads || terms_.bars_reads};
+  if (terms == terms_) return;
+  const std::scoped_lock lock(all_.mutex_);
+  withdraw();
+  terms_ = terms;
+  enter();
+}
+
+void UnsettledKeys::Hold::yield_all_but(Keys kept) {
+  const std::scoped_lock lock(all_.mutex_);
+  kept_ = std::move(kept);
+}
+
+bool UnsettledKeys::Hold::stand_firm() {
+  const std::scoped_lock lock(all_.mutex_);
+  kept_.reset();
+  return !is_overtaken_;
+}
+
+bool UnsettledKeys::admit(std::span<const Key> keys, const Asker& asker) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Hold*> yielding;
+  const auto passes = [&](Hold& hold, Key key) {
+    if (hold.connection_ == asker.connection || hold.terms_.since >= asker.turn || hold.is_overtaken_)
+      return true;
+    if (!asker.writes && !hold.terms_.bars_reads) return true;
+    yielding.push_back(&hold);
+    return hold.kept_ && std::ranges::count(*hold.kept_, key) == 0;
+  };
+  const auto is_free = [&](Key key) {
+    const auto end = by_key_.lower_bound({key, asker.turn, nullptr});
+    return std::all_of(by_key_.lower_bound({key, Time::min(), nullptr}), end,
+                       [&](const auto& each) { return passes(*std::get<Hold*>(each), key); }) &&
+           std::ranges::all_of(large_, [&](Hold* hold) {
+             return !std::ranges::binary_search(hold->keys_, key) || passes(*hold, key);
+           });
+  };
+  if (!asked_.empty() || !std::ranges::all_of(keys, is_free) || (asker.writes && !is_free(kEveryKey)))
+    return false;
+  for (Hold* hold : yielding) hold->is_overtaken_ = true;
+  return true;
+}
+
+void UnsettledKeys::ask_all_threads() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [thread, ask] : threads_) {
+    if (!asked_.insert(thread).second) continue;
+    ++count_;
+    ask();
+  }
+}
+
+void UnsettledKeys::join(std::function<void()> ask) {
+  const std::scoped_lock lock(mutex_);
+  threads_[std::this_thread::get_id()] = std::move(ask);
+}
+
+void UnsettledKeys::answer() {
+  const std::scoped_lock lock(mutex_);
+  count_ -= asked_.erase(std::this_thread::get_id());
+}
+
+void UnsettledKeys::leave() {
+  const std::scoped_lock lock(mutex_);
+  threads_.erase(std::this_thread::get_id());
+  count_ -= asked_.erase(std::this_thread::get_id());
+}
+
+}  // namespace tessera::gateway
