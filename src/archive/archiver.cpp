@@ -72,6 +72,7 @@ Receipt Archiver::take(const Session& session, Bytes message, Time arrived) {
   if (progress.clock != clock_) progress.pass = 0;
   if (const uint64_t times = times_full_; std::exchange(session.shard->times_full, times) != times)
     make_room(session);
+  if (progress.stride == kBackedUp && !cluster.is_backed_up) note_backup(session);
   files.append(session.source, message);
   bytes_saved_ += message.size();
   Receipt receipt = files.receipt();
@@ -95,6 +96,16 @@ Receipt Archiver::take(const Session& session, Bytes message, Time arrived) {
   session.shard->oldest_ms = files.all().front().head.base_number;
   if (removed) forget_old_lines(cluster);
   return receipt;
+}
+
+// etcd has a note too, but it may be out now, or come back older.
+void Archiver::note_backup(const Session& session) {
+  const std::scoped_lock writing(session.cluster->writing);
+  if (session.cluster->is_backed_up) return;
+  const std::string name = backed_up_name(session.source.cluster_id);
+  disk_.write(name, 0, "");
+  disk_.sync(name);
+  session.cluster->is_backed_up = true;
 }
 
 // Only a new line frees the old files, and none can be drawn while the disk takes no batch. So the new ones

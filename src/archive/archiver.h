@@ -53,6 +53,7 @@ class Archiver {
     std::mutex mutex;  // It is taken last.
     std::map<ShardId, Shard> shards;
     Horizon horizon;
+    std::atomic<bool> is_backed_up = false;
     Line line;           // The last on disk.
     std::mutex writing;  // For the rest.
     LineFiles line_files;
@@ -67,6 +68,7 @@ class Archiver {
 
   Session admit(const Hello& hello);
   Receipt take(const Session& session, Bytes message, Time arrived);
+  void note_backup(const Session& session);
   static void make_room(const Session& session);
   static void draw_line(Cluster& cluster, Time now);
   static void forget_old_lines(Cluster& cluster);

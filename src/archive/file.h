@@ -34,6 +34,8 @@ struct File {
 };
 
 std::string folder_of(uint64_t cluster_id);
+// This file exists once the cluster has been backed up.
+inline std::string backed_up_name(uint64_t cluster_id) { return folder_of(cluster_id) + "/backed-up"; }
 // The number behind the name's last dot.
 uint64_t serial_in(const std::string& name);
 bool is_plausible(HashSlice slice);

@@ -49,6 +49,9 @@ struct Stride {
   friend auto operator<=>(const Stride&, const Stride&) = default;
 };
 
+// An archiver takes no part in an instant. This tells it that the cluster has been backed up.
+constexpr Stride kBackedUp{.step = Stride::kTaken};
+
 struct Progress {
   // A pass whose batches are all in this message or earlier ones. It has covered every write that was
   // published before `began`, which is a time on the archiver's clock.

@@ -358,7 +358,6 @@ void Scheduler::answer_call(Word call) {
     resizer_.make_room_for_restore();
   }
   if (call.low == static_cast<uint64_t>(Call::kBackUp)) {
-    owner_.note_backup();
     streamer_.hear_doorbell();
   }
   if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();

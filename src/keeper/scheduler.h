@@ -111,7 +111,7 @@ class Scheduler {
   ExpirySweeper expiry_sweeper_;
   Scrubber scrubber_;
   LossTaker loss_taker_;
-  Streamer streamer_{owner_, segments_};
+  Streamer streamer_{owner_, segments_, [this] { owner_.note_backup(); }};
   Crew crew_{owner_, owner_.context().host};
   Lanes lanes_;
 

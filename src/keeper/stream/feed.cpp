@@ -85,6 +85,11 @@ void Feed::set_stride(archiver::Stride stride) {
   queued_.notify();
 }
 
+void Feed::tell_of_backup() {
+  tells_of_backup_ = has_news_ = true;
+  queued_.notify();
+}
+
 void Feed::begin_base() {
   scan_ = std::make_shared<BaseScan>();
   const Spec& spec = owner_.view().spec;
@@ -191,7 +196,7 @@ void Feed::send_batches(archiver::Pipe& pipe) {
     bytes += bytes_of_batch(batch->payload);
   }
   progress = batch != queue_.end() ? batch->progress : progress_;
-  progress.stride = stride_;
+  progress.stride = tells_of_backup_ ? archiver::kBackedUp : stride_;
   has_news_ = false;
   pipe.send(parts);
 }

@@ -62,6 +62,9 @@ class Feed {
   archiver::Stride stride() const { return stride_; }
   void set_stride(archiver::Stride stride);
 
+  // The archiver notes on its disk that the cluster has been backed up.
+  void tell_of_backup();
+
   bool scan_due() const;
   Task<bool> scan_more(SegmentTable& segments);
   // Ends the stream. A new one begins after that pause, once the archiver answers.
@@ -103,6 +106,7 @@ class Feed {
   bool has_base_;
   bool has_ended_ = false;
   bool has_news_ = false;
+  bool tells_of_backup_ = false;
   archiver::Receipt receipt_;
   Time receipt_at_;
   Time rung_at_ = Time::min();

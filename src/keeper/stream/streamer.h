@@ -11,8 +11,9 @@ namespace tessera {
 
 class Streamer {
  public:
-  Streamer(ShardOwner& owner, SegmentTable& segments)
-      : owner_(owner), segments_(segments), tail_(owner, segments) {}
+  // It calls `on_backup` when it finds that the cluster has been backed up.
+  Streamer(ShardOwner& owner, SegmentTable& segments, std::function<void()> on_backup)
+      : owner_(owner), segments_(segments), tail_(owner, segments), on_backup_(std::move(on_backup)) {}
 
   // A pass over the log, or a step of a base. They take turns, so each entry of a key is newer than the last.
   Time due() const;
@@ -22,7 +23,7 @@ class Streamer {
   bool listing_due() const { return lists_others_; }
   Task<bool> list_streams();
 
-  void hear_doorbell() { bell_rang_ = true; }
+  void hear_doorbell();
   Backups& backups() { return backups_; }
   // Its streams must have followed the view, or they might miss what a replay has published.
   bool instant_is_due() const { return revision_ == owner_.view().revision && backups_.instant_is_due(); }
@@ -51,12 +52,14 @@ class Streamer {
   bool any_flows() const {
     return std::ranges::any_of(feeds_, &Feed::flows) || std::ranges::any_of(backups_.feeds(), &Feed::flows);
   }
+  void note_backup();
   bool is_promised(const ListedStream& stream) const;
   std::vector<ListedStream> streams_to_list();
 
   ShardOwner& owner_;
   SegmentTable& segments_;
   LogTail tail_;
+  std::function<void()> on_backup_;
   std::optional<archiver::Author> author_;  // Known once the last keeper's words have been read.
   uint64_t revision_ = 0;
   Epoch epoch_{};
@@ -64,6 +67,7 @@ class Streamer {
   std::pair<uint32_t, uint64_t> history_;  // The counts of splits and of losses.
   uint64_t rewinds_ = 0;
   bool bell_rang_ = false;
+  bool knows_of_backup_ = false;
   bool entangled_ = false;
   bool copies_are_guarded_ = false;  // Those of this epoch.
   Time awaited_at_ = Time::min();
