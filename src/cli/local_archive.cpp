@@ -27,14 +27,23 @@ std::vector<std::string> folders_of(const fs::path& link) {
   return folders;
 }
 
-// Those that have a line. Until then a copy may lack keys, and no sync succeeds.
-std::vector<std::string> whole_folders_of(const fs::path& link) {
-  std::vector<std::string> folders = folders_of(link);
-  std::erase_if(folders, [](const fs::path& folder) {
+bool any_copy(const fs::path& link, const std::function<bool(archiver::Disk&, uint64_t)>& holds) {
+  return std::ranges::any_of(folders_of(link), [&](const fs::path& folder) {
     backup::FolderDisk disk(folder.parent_path(), backup::FolderDisk::Access::kRead);
-    return !archiver::read_line(disk, std::stoull(folder.filename(), nullptr, 16));
+    return holds(disk, std::stoull(folder.filename(), nullptr, 16));
   });
-  return folders;
+}
+
+// Until a copy has a line it may lack keys, and no sync succeeds.
+bool is_whole(const fs::path& link) {
+  return any_copy(
+      link, [](archiver::Disk& disk, uint64_t id) { return archiver::read_line(disk, id).has_value(); });
+}
+
+void admit_older(const std::string& what, bool allows_older) {
+  if (!allows_older)
+    throw std::invalid_argument(what +
+                                ", so synced writes may be missing, which only `--allow-older` accepts");
 }
 
 void sync_folder(const fs::path& path) {
@@ -43,8 +52,10 @@ void sync_folder(const fs::path& path) {
 }
 
 // Keeps the next archive if it is whole, and otherwise the current one.
-void settle_on_one_archive(const fs::path& root) {
-  const bool takes_next = !whole_folders_of(root / kNext).empty();
+void settle_on_one_archive(const fs::path& root, bool allows_older) {
+  const bool takes_next = is_whole(root / kNext);
+  if (!takes_next && any_copy(root / kNext, archiver::has_drawn_lines))
+    admit_older("the latest archive has damaged lines", allows_older);
   const std::vector<std::string> dropped = folders_of(root / (takes_next ? kCurrent : kNext));
   if (takes_next) fs::rename(root / kNext, root / kCurrent);
   fs::remove(root / kNext);
@@ -55,20 +66,21 @@ void settle_on_one_archive(const fs::path& root) {
 }  // namespace
 
 bool has_archive(const local::ClusterDir& dir) {
-  return fs::is_symlink(dir.archive_path() / kCurrent) ||
-         !whole_folders_of(dir.archive_path() / kNext).empty();
+  return fs::is_symlink(dir.archive_path() / kCurrent) || is_whole(dir.archive_path() / kNext);
 }
 
 void take_over_archive(const local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
                        bool allows_older) {
   Admin admin(config);
   const fs::path root = dir.archive_path();
-  settle_on_one_archive(root);
+  settle_on_one_archive(root, allows_older);
   if (has_archive(dir)) {
-    const std::vector<std::string> folders = whole_folders_of(root / kCurrent);
-    if (folders.empty())
+    const std::vector<std::string> folders = folders_of(root / kCurrent);
+    if (!is_whole(root / kCurrent))
       throw std::invalid_argument("the archive is gone or damaged; to start with no keys, remove " +
                                   (root / kCurrent).string());
+    if (folders.size() < std::size(local::kArchivers))
+      admit_older("an archiver's folder is gone", allows_older);
     const backup::ArchiveDisks disks(folders, {});
     backup::SnapshotSource source(
         backup::usual_threads(),
@@ -84,7 +96,7 @@ void take_over_archive(const local::ClusterDir& dir, const Config& config, std::
       fs::path(local::kArchivers[0]) / archiver::folder_of(admin.spec().geometry.cluster_id), root / kNext);
   sync_folder(root);
   start_archiving(admin, {std::move(archivers), {""}}, Waiting());
-  settle_on_one_archive(root);
+  settle_on_one_archive(root, false);
 }
 
 }  // namespace tessera::cli

@@ -37,9 +37,12 @@ TEST(Sync, OutlastsAnUpThatWasCutShort) {
   const LocalCluster cluster({"--memory", "256MiB", "--archive"});
   const fs::path root = cluster.dir() / "archive";
   const fs::path old = cluster.dir() / "old";
-  const auto up = [&] {
-    const support::Ran ran = support::run(
+  const auto try_up = [&] {
+    return support::run(
         {support::program("tessera"), "up", "--dir", cluster.dir(), "--memory", "256MiB", "--archive"});
+  };
+  const auto up = [&] {
+    const support::Ran ran = try_up();
     ASSERT_EQ(ran.code, 0) << ran;
   };
   const auto save_and_stop = [&](const char* value) {
@@ -65,6 +68,14 @@ TEST(Sync, OutlastsAnUpThatWasCutShort) {
   for (const char* node : {"archiver-0", "archiver-1"}) {
     for (const char* line : {"line.0", "line.1"})
       fs::remove(root / node / fs::read_symlink(root / "next").filename() / line);
+  }
+  // The lines of the past still show that syncs may have succeeded.
+  EXPECT_NE(try_up().err.find("--allow-older"), std::string::npos);
+  for (const char* node : {"archiver-0", "archiver-1"}) {
+    for (const auto& file :
+         fs::directory_iterator(root / node / fs::read_symlink(root / "next").filename())) {
+      if (file.path().stem() == "past") fs::remove(file);
+    }
   }
   up();
   EXPECT_EQ(cluster.tessera({"get", "ann"}).out, "stick");
