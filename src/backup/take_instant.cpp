@@ -83,7 +83,7 @@ class Taking {
       tasks.spawn(ring(collector));
       if (!leads) tasks.spawn(follow(collector));
       await_instant(collector);
-      taken_at_ms_ = unix_ms();
+      taken_at_ms_ = cluster_.peers().sender().cluster_ms(loop_.now());
       for (const Time limit = loop_.now() + 1s; loop_.now() < limit; loop_.turn(2ms)) {
         if (!hears_any(collector) && (!leads || conductor.has_told_all())) break;
       }
@@ -203,17 +203,19 @@ class Taking {
 
 }  // namespace
 
-void announce_scan(ClientSettings settings) {
+int64_t announce_scan(ClientSettings settings) {
   // Each call stays until a keeper has heard it, but it can find another in its place.
   constexpr Duration kSeveralRings = 350ms;
   settings.timeout = kRequestTimeout;
   net::Loop loop;
   Cluster cluster(loop, std::move(settings));
   insist([&] { return loop.run(cluster.open()); });
-  if (any_view_of(cluster).level() < 4) return;
-  Scope tasks;
-  tasks.spawn(keep_ringing(cluster, {}, [](HashSlice) { return true; }, [](ShardId) {}));
-  for (const Time limit = loop.now() + kSeveralRings; loop.now() < limit;) loop.turn(5ms);
+  if (any_view_of(cluster).level() >= 4) {
+    Scope tasks;
+    tasks.spawn(keep_ringing(cluster, {}, [](HashSlice) { return true; }, [](ShardId) {}));
+    for (const Time limit = loop.now() + kSeveralRings; loop.now() < limit;) loop.turn(5ms);
+  }
+  return cluster.peers().sender().cluster_ms(loop.now());
 }
 
 std::optional<Taken> take_instant(ClientSettings settings, const Errand& errand) {

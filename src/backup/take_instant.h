@@ -25,6 +25,7 @@ struct Taken {
 std::optional<Taken> take_instant(ClientSettings settings, const Errand& errand);
 
 // Has the keepers note that the cluster is backed up, as they do when they are asked for an instant.
-void announce_scan(ClientSettings settings);
+// Returns the cluster's time.
+int64_t announce_scan(ClientSettings settings);
 
 }  // namespace tessera::backup

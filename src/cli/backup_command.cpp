@@ -15,9 +15,9 @@ struct Flags : BulkFlags {
 
 Taken scan(const ClientSettings& settings, const Errand& errand) {
   if (errand.part.count > 1) throw Failure(TESSERA_INVALID, "a scan cannot be made in parts");
-  Writer file(errand.target, unix_ms(), errand.replace);
+  Writer file(errand.target, announce_scan(settings), errand.replace);
   const uint64_t keys = save(settings, file, errand.threads);
-  announce_scan(settings);
+  announce_scan(settings);  // The first may have found every shard out.
   file.commit();
   return {.keys = keys, .bytes = file.file_bytes()};
 }
