@@ -1,11 +1,15 @@
 # `backup-in-an-etcd-outage-is-forgotten`
 
-**It is open.** An independent test of the operator's tools found it.
+**Found by** an independent test of the operator's tools.
 
-**How it shows.** A cluster's first backup is taken while etcd is down, and the keepers restart before etcd does. A later cold start makes the backed-up keys absent, where they should answer "lost" until they are restored.
+**How it showed.** A cluster's first backup was taken while etcd was down, and the keepers restarted before etcd did. A later cold start made the backed-up keys absent.
 
-**Cause.** Until etcd has the note, only the keepers' memory has it.
+**Cause.** Until etcd had the note, only the keepers' memory had it.
 
-**A fix to try.** A backup's doorbell stays on the home, so `Streamer::take_over` could note the backup again. That would also put backups of 0.4.0 on record, and so changes a power cut in an upgrade, which must be tested with it.
+**Fix.** Keepers also tell the archivers, which a cold start needs in any case, and each syncs a file `backed-up`. The word goes in a field that archivers of 0.4.0 ignore. A keeper that takes over and finds a backup's doorbell on the home tells both again, which also puts backups of 0.4.0 on record.
 
-**Test.** The script, which is expected to fail.
+Failing a backup until etcd has the note was rejected: an outage is when an operator most wants one, and an old copy of etcd would still forget it.
+
+**Cost.** One sync in each archiver's life. The backup is still forgotten if etcd and every archiver are out from then until the power fails.
+
+**Test.** The script, which was an expected failure before, and `cut-in-an-etcd-outage-forgets-a-backup`.

@@ -30,7 +30,8 @@ For a while it also left out every prefix that it had noted, even one that was n
 With an old etcd, the archive ended the loss although it lacked a listed prefix, which the backup then left out (`old-etcds-prefix-is-in-neither-restore`). Such a loss now stays open.
 In a new cluster, the archive ended the loss between two parts of a backup (`archive-ends-a-restore-in-parts`, seen to fail first). A part there now notes that a backup exists, and so needs etcd.
 
+The archive's time is that of its newest shard, and a review asked whether a shard that lags could then replace a newer backup's keys. It can, but only unsynced writes go: the prefix was still archived after the backup, so the archive has every synced one. Going by the oldest shard would lose synced writes of the others.
+
 ## Still open
 
-`etcd-from-before-the-archive-keeps-it-out`: if etcd and the backup are both older than the archive, neither knows of it, and the backup ends the loss. The restore sees just what it would in a cluster that has never had an archive.
-It could only ask every operator for `--without-archive` after every loss, which has not been done. The archive's restore is then refused, and `--overwrite` brings its values back. The script is an expected failure.
+A part of [etcd-from-before-the-archive-keeps-it-out](bug-etcd-from-before-the-archive-keeps-it-out.md).

@@ -59,6 +59,9 @@ class Reading {
         continue;
       if (const auto tears = find_tears(result_, line, wish_, for_each_); !tears.empty())
         admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
+      if (result_.time_ms < wish_.dropped_at_ms)
+        admit_older("", "the copies are from before an archiver was dropped, so later writes may be missing");
+      result_.was_backed_up = was_backed_up_;
       result_.warnings.insert(result_.warnings.end(), troubles_.begin(), troubles_.end());
       return std::move(result_);
     }
@@ -112,6 +115,8 @@ class Reading {
   }
 
   void add_copy(const NamedDisk& disk) {
+    was_backed_up_ |=
+        std::ranges::count(disk.disk->list(folder_of(cluster_id_)), backed_up_name(cluster_id_)) != 0;
     const std::optional<Line> line = read_line(*disk.disk, cluster_id_, wish_.until_ms);
     if (!line && !is_past() && has_drawn_lines(*disk.disk, cluster_id_))
       throw Refusal(folder_of(cluster_id_) + " has damaged lines");
@@ -257,6 +262,7 @@ class Reading {
   const ForEach& for_each_;
   std::vector<Copy> copies_;
   Line best_;
+  bool was_backed_up_ = false;
   std::mutex mutex_;
   std::set<std::string> troubles_;
   Snapshot result_;

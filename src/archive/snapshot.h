@@ -25,6 +25,7 @@ struct Wish {
   std::map<ShardId, PassWords> passes;  // On those of its homes that answer.
   KeyFilter wanted;                     // Empty is all.
   std::vector<std::string> listed;      // The cluster's archivers. The copy of each must be seen.
+  uint64_t dropped_at_ms = 0;           // Copies from before then may lack what a former archiver has.
   // A shard may be much older than `until_ms`, or lack what a silent or damaged copy has.
   bool allows_older = false;
   bool allows_torn = false;  // See Cut::torn.
@@ -38,6 +39,7 @@ struct Snapshot {
   Cut cut;                            // It has the keys that those leave out.
   std::vector<std::string> warnings;  // Why copies were passed over.
   uint64_t time_ms = 0;
+  bool was_backed_up = false;                            // One of the disks says so of the cluster.
   std::map<uint32_t, std::optional<Prefixes>> prefixes;  // Of the shards' bases, by their hashes.
   Archiving archiving;                                   // Of a backup's cluster.
 

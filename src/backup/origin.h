@@ -29,6 +29,8 @@ class Origin {
   int64_t time_ms() const { return time_ms_; }
   // What the cluster archived when this backup was taken. A scan does not say.
   Archiving archiving() const { return snapshot_ ? snapshot_->snapshot().archiving : Archiving(); }
+  // Whether an archive knows of a backup of its cluster.
+  bool knows_of_backup() const { return snapshot_ && snapshot_->snapshot().was_backed_up; }
   // A key with one of these did not exist, if this lacks it. `present` are those that the cluster archives.
   Prefixes whole_prefixes(const Prefixes& present) const;
 

@@ -7,6 +7,7 @@
 #include "admin/accept_loss.h"
 #include "admin/servers.h"
 #include "cli/commands.h"
+#include "cli/open_loss.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
@@ -217,12 +218,12 @@ void do_without_copies(const Options& options, Admin& admin, const ClusterStatus
   std::cout << "The shards go on without the missing servers. No key was given up.\n";
 }
 
-bool awaits_archive(const ClusterStatus& status, const Spec& spec) {
-  return !spec.archiving.archivers.empty() &&
-         std::ranges::any_of(status.shards, [&](const ShardStatus& shard) {
-           return shard.has_new_losses() ||
-                  shard.losses_accepted > std::max(shard.losses_settled, spec.refill.loss);
-         });
+bool would_give_up_an_archive(Admin& admin, const ClusterStatus& status) {
+  const Spec spec = admin.spec();
+  const bool is_new =
+      spec.starts_lost != 0 && std::ranges::none_of(status.shards, &ShardStatus::losses_settled);
+  return may_have_an_archive(admin, is_new) &&
+         (awaits_archive(status, spec) || std::ranges::any_of(status.shards, &ShardStatus::has_new_losses));
 }
 
 void accept_loss(const Options& options) {
@@ -255,7 +256,7 @@ void accept_loss(const Options& options) {
                           " may only be cut off, and still be serving clients. Start those servers again, or "
                           "make sure that they have ended, and add --switched-off");
   }
-  if (options.no_backup && !options.without_archive && awaits_archive(found, admin.spec())) {
+  if (options.no_backup && !options.without_archive && would_give_up_an_archive(admin, found)) {
     fail(kNotApplied,
          "nothing was changed. The archive may have those keys, so run this without --no-backup, and then "
          "restore the archive with --keep-existing. To give its keys up too, add --without-archive");

@@ -152,7 +152,13 @@ void Caretaker::keep_watch() {
 std::optional<std::string> Caretaker::start_cold(Admin& admin) {
   const ClusterStatus status = admin.look();
   const uint64_t id = cluster_id_ = status.geometry.cluster_id;
-  if (!has_lost_everything(status) || status.spec.archiving.archivers.empty()) return std::nullopt;
+  if (!has_lost_everything(status)) return std::nullopt;
+  if (status.spec.archiving.archivers.empty()) {
+    const std::optional<Line> line = read_line(disk_, id);
+    if (!line) return std::nullopt;
+    note_unlisted_archive(admin, line->time());
+    return "it has a copy, but etcd lists no archiver";
+  }
   if (auto hope = find_hope(status)) return hope;
   const Archivers all(status.spec.archiving, admin.config().client.secret);
   std::vector<Line> lines;
@@ -192,8 +198,9 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
                      std::vector<archiver::NamedDisk> disks) {
   const unsigned threads = std::max(std::thread::hardware_concurrency() / 2, 1U);
   disks.insert(disks.begin(), {"this archiver", &disk_});
+  const archiver::Wish wish{.dropped_at_ms = archiver_dropped_at(admin)};
   backup::SnapshotSource source(threads, [&](const archiver::ForEach& for_each) {
-    return read_snapshot(disks, cluster_id, {}, for_each);
+    return read_snapshot(disks, cluster_id, wish, for_each);
   });
   admin.until(
       [](const ClusterStatus& status) -> std::optional<std::string> {
@@ -214,6 +221,7 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
   const Spec spec = admin.spec();
   if (spec.losses_accepted != loss) throw std::runtime_error("another loss has been accepted meanwhile");
   const Prefixes prefixes = source.snapshot().whole_prefixes({spec.archiving.prefixes});
+  if (source.snapshot().was_backed_up) note_backup(admin);
   if (settings_.no_backup) settle_loss(admin, loss);
   const bool has_ended = settings_.no_backup || finish_refill(admin, {loss, prefixes});
   ++cold_starts_;

@@ -17,8 +17,23 @@ bool is_being_given_up(const ClusterStatus& status) {
   });
 }
 
-std::string dropped_key(Admin& admin) {
-  return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/archiver-dropped";
+// The names of notes in etcd. None may be the start of another.
+constexpr const char* kDropped = "archiver-dropped";
+constexpr const char* kUnlisted = "unlisted-archive";
+constexpr const char* kParts = "parts";
+std::string part_name(uint32_t index) { return "part/" + std::to_string(index) + "/"; }
+
+std::string key_of(Admin& admin, const std::string& name) {
+  return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/" + name;
+}
+
+uint64_t read_number(Admin& admin, const char* name) {
+  return std::stoull("0" + admin.read_note(key_of(admin, name)));
+}
+
+std::optional<BackupsPart> read_part(Admin& admin, const std::string& key, uint64_t loss) {
+  const auto part = archive::decode<BackupsPart>(admin.read_note(key));
+  return part && part->loss == loss ? part : std::nullopt;
 }
 
 // The keepers may have much to do, so it gives up only once some shard has been without one for long.
@@ -93,15 +108,55 @@ void settle_loss(Admin& admin, uint64_t loss) {
 }
 
 void note_dropped_archiver(Admin& admin) {
-  admin.write_notes({{dropped_key(admin), std::to_string(admin.look().now_ms)}});
+  admin.write_notes({{key_of(admin, kDropped), std::to_string(admin.look().now_ms)}});
 }
 
-int64_t archiver_dropped_at(Admin& admin) { return std::stoll("0" + admin.read_note(dropped_key(admin))); }
+uint64_t archiver_dropped_at(Admin& admin) {
+  const uint64_t time_ms = read_number(admin, kDropped);
+  return time_ms == 0 || may_have_an_archive(admin, false) ? time_ms : UINT64_MAX;
+}
+
+void note_unlisted_archive(Admin& admin, uint64_t time_ms) {
+  // The keepers go on with an archiver until they have heard that it is dropped.
+  constexpr uint64_t kUntilHeardMs = 5000;
+  if (time_ms > std::max(read_number(admin, kDropped) + kUntilHeardMs, read_number(admin, kUnlisted)))
+    admin.write_notes({{key_of(admin, kUnlisted), std::to_string(time_ms)}});
+}
+
+bool may_have_an_archive(Admin& admin, bool is_new) {
+  return is_new || !admin.spec().archiving.archivers.empty() ||
+         read_number(admin, kUnlisted) > read_number(admin, kDropped);
+}
+
+bool awaits_archive(const ClusterStatus& status, const Spec& spec) {
+  return std::ranges::any_of(status.shards, [&](const ShardStatus& shard) {
+    return std::max(shard.losses_accepted, shard.loss_under_way) >
+           std::max(shard.losses_settled, spec.refill.loss);
+  });
+}
+
+void note_backup(Admin& admin) {
+  admin.write_notes({{backed_up_key(admin.spec().geometry.cluster_id), "yes"}});
+}
 
 std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss) {
-  const uint64_t id = admin.spec().geometry.cluster_id;
-  const auto part = archive::decode<BackupsPart>(admin.read_note(left_out_key(id)));
-  return part && part->loss == loss ? part : std::nullopt;
+  return read_part(admin, left_out_key(admin.spec().geometry.cluster_id), loss);
+}
+
+void note_part(Admin& admin, archiver::Part which, const BackupsPart& part) {
+  admin.write_notes({{key_of(admin, kParts), std::to_string(which.count)},
+                     {key_of(admin, part_name(which.index)), archive::encode(part)}});
+}
+
+std::optional<BackupsPart> parts_so_far(Admin& admin, uint64_t loss) {
+  std::optional<BackupsPart> all;
+  for (uint32_t index = read_number(admin, kParts); index-- > 0;) {
+    std::optional<BackupsPart> part = read_part(admin, key_of(admin, part_name(index)), loss);
+    if (!part) continue;
+    if (all) std::ranges::copy(all->left_out, std::back_inserter(part->left_out));
+    all = std::move(part);
+  }
+  return all;
 }
 
 Prefixes owed_prefixes(Admin& admin, uint64_t loss) {

@@ -1,6 +1,7 @@
 // An accepted loss whose keys answer "lost" until a restore has finished.
 #pragma once
 
+#include "archive/instant.h"
 #include "cli/admin.h"
 
 namespace tessera::cli {
@@ -47,10 +48,22 @@ constexpr const char* kOthersAwaitBackup =
 
 // An archiver that has left the list may have synced writes that no copy from before that time has.
 void note_dropped_archiver(Admin& admin);
-int64_t archiver_dropped_at(Admin& admin);  // In the cluster's Unix milliseconds, or 0.
+// In the cluster's Unix milliseconds, or 0. Once all have been dropped, it is later than any copy.
+uint64_t archiver_dropped_at(Admin& admin);
+// An archiver has a copy up to that time, although etcd lists none. So etcd may be older than the archive.
+void note_unlisted_archive(Admin& admin, uint64_t time_ms);
+// Whether an archive may have synced writes of this cluster. Nothing tells a new one about the old one's.
+bool may_have_an_archive(Admin& admin, bool is_new);
+// Whether a shard has given up keys for which the archive has not had its turn.
+bool awaits_archive(const ClusterStatus& status, const Spec& spec);
 
+// From now on, the archive alone ends no loss unless it has every prefix.
+void note_backup(Admin& admin);
 // Empty if no backup has been restored since that loss.
 std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss);
+// The same of a restore in parts, which counts only once it is finished. It has left out what any part has.
+void note_part(Admin& admin, archiver::Part which, const BackupsPart& part);
+std::optional<BackupsPart> parts_so_far(Admin& admin, uint64_t loss);
 // The prefixes that no backup has brought back since that loss, although one may have such keys.
 Prefixes owed_prefixes(Admin& admin, uint64_t loss);
 

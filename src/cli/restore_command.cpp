@@ -128,25 +128,45 @@ Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, cons
   if (loss.number == 0) return follows_a_loss(flags, loss) ? spec.archiving.prefixes : Prefixes();
   if (!loss.awaits_archive()) return spec.refill.prefixes;
   if (spec.refill.loss != 0) return common_prefixes(spec.archiving.prefixes, spec.refill.prefixes);
-  // The cluster may be new, or its etcd older than the backup. But a part cannot tell `--finish` what it has
-  // left out.
+  // The cluster may be new, or its etcd older than the backup. But a part with no etcd cannot tell
+  // `--finish` what it has left out.
   const bool goes_by_backup =
       spec.archiving.archivers.empty() && (loss.is_of_new_cluster || flags.is_whole());
   return goes_by_backup ? noted : spec.archiving.prefixes;
 }
 
-// Nothing tells a new cluster whether the old one had an archive, which may have begun after the backup.
-bool may_await_an_archive(const Flags& flags, const cli::OpenLoss& loss) {
-  return loss.is_of_new_cluster && loss.awaits_archive() && !flags.without_archive;
+// Whether the loss must stay open for an archive whose prefixes etcd does not know.
+bool may_await_an_archive(const Flags& flags, cli::Admin& admin, const cli::OpenLoss& loss) {
+  const bool is_unknown = loss.is_of_new_cluster || (loss.took_all && loss.spec.archiving.archivers.empty());
+  return is_unknown && loss.awaits_archive() && !flags.without_archive &&
+         cli::may_have_an_archive(admin, loss.is_of_new_cluster);
 }
 
-// Whether an older backup may have written keys of those prefixes, which no client has seen. After an earlier
-// refill the spec knows which are the archive's.
-bool outdates_a_backup(cli::Admin& admin, const cli::OpenLoss& loss, const Origin& archive,
-                       const Prefixes& whole) {
-  const std::optional<cli::BackupsPart> part = cli::backups_part(admin, loss.number);
-  if (loss.spec.refill.loss != 0 || (part && part->taken_at_ms > archive.time_ms())) return false;
-  return loss.is_of_new_cluster || (loss.took_all && part && !covers(part->left_out, whole));
+// Whether a backup may have written keys of those prefixes, which no client has seen. After an earlier refill
+// the spec knows which are the archive's.
+bool follows_a_backup(const cli::OpenLoss& loss, const std::optional<cli::BackupsPart>& backup,
+                      const Prefixes& whole) {
+  return loss.spec.refill.loss == 0 &&
+         (loss.is_of_new_cluster || (loss.took_all && backup && !covers(backup->left_out, whole)));
+}
+
+// What a restore writes to a lost key keeps any better copy out. So it must have every confirmed write.
+void insist_on_latest(const Flags& flags, const cli::OpenLoss& loss, Origin& origin, archiver::Wish& wish) {
+  const bool is_own = origin.is_archive_of(loss.spec.geometry.cluster_id);
+  if (is_own) {
+    wish.listed = loss.spec.archiving.archivers;
+    origin.archive().consult(wish.listed, keeper::require_config().client.secret);
+  }
+  if (flags.allow_older || loss.is_of_new_cluster) return;
+  cli::Admin admin(keeper::require_config_with_etcd());
+  if (!is_own && cli::may_have_an_archive(admin, false)) {
+    throw Failure(
+        TESSERA_INVALID,
+        fmt::format("this cluster's own archive is {:016x}. Another may lack synced writes, which only "
+                    "`--allow-older` accepts",
+                    loss.spec.geometry.cluster_id));
+  }
+  wish.dropped_at_ms = cli::archiver_dropped_at(admin);
 }
 
 // Once a loss has ended, a key that is in the archive and not in the cluster has been deleted.
@@ -177,6 +197,33 @@ void check_flags(const Flags& flags, const Config& config, const Origin& origin,
   }
 }
 
+void tell_next_step(const Flags& flags, const cli::OpenLoss& loss, const Origin& origin,
+                    const Prefixes& left_out) {
+  if (!left_out.empty() && loss.awaits_archive()) {
+    std::cout << "The archived keys were left out, and the loss is still open. Now restore the archive with "
+                 "--keep-existing. If it is gone, restore this backup again with --keep-existing "
+                 "--without-archive.\n";
+  } else if (flags.is_whole() && !origin.is_archive()) {
+    std::cout << "The loss is still open. If the old cluster had an archive, now restore that with "
+                 "--keep-existing. "
+                 "Otherwise run `tessera restore --finish --without-archive`.\n";
+  } else if (flags.is_whole()) {
+    std::cout << cli::kOthersAwaitBackup << ".\n";
+  } else {
+    std::cout << "Once all the keys are back, run `tessera restore --finish`.\n";
+  }
+}
+
+// A new etcd knows of no backup, so the archive's restore would end the loss between two parts.
+std::unique_ptr<cli::Admin> announce_part(const Flags& flags, const Config& config,
+                                          const cli::OpenLoss& loss) {
+  if (loss.number == 0 || flags.part.count == 1 || (!loss.is_of_new_cluster && config.etcd.empty()))
+    return {};
+  auto admin = std::make_unique<cli::Admin>(keeper::require_config_with_etcd());
+  cli::note_backup(*admin);
+  return admin;
+}
+
 void restore_from(const Flags& flags, Origin& origin) {
   const Clock::time_point started = Clock::now();
   archiver::Wish wish = wish_of(flags);
@@ -187,43 +234,40 @@ void restore_from(const Flags& flags, Origin& origin) {
   if (is_awaited && flags.is_whole()) admin.emplace(keeper::require_config_with_etcd());
   // They come first, because checking a large file takes a long time.
   check_flags(flags, config, origin, loss);
-  // A new etcd knows of no backup, so the archive's restore would end the loss between two parts.
-  if (loss.is_of_new_cluster && flags.part.count > 1) {
-    cli::Admin(keeper::require_config_with_etcd())
-        .write_notes({{backed_up_key(loss.spec.geometry.cluster_id), "yes"}});
-  }
+  const std::unique_ptr<cli::Admin> part_admin = announce_part(flags, config, loss);
 
   config.client.last_loss = loss.last_number;
   config.client.refills = origin.is_archive() && is_awaited && !flags.overwrite;
   wish.latest = config.client.refills && !loss.took_all;
   if (wish.latest) wish.views = loss.views;
   wish.passes = loss.passes;
-  const Archiving& archiving = loss.spec.archiving;
-  if (is_awaited && flags.at.empty() && origin.is_archive_of(loss.spec.geometry.cluster_id)) {
-    origin.archive().consult(archiving.archivers, config.client.secret);
-    wish.listed = archiving.archivers;
-  }
+  if (is_awaited && flags.at.empty() && origin.is_archive()) insist_on_latest(flags, loss, origin, wish);
   origin.verify(wish, flags.part, flags.threads);
-  if (admin && !wish.listed.empty() && !flags.allow_older &&
-      origin.time_ms() < cli::archiver_dropped_at(*admin)) {
-    throw Failure(TESSERA_INVALID,
-                  "the copies are from before an archiver was dropped, so synced writes may be missing, "
-                  "which only `tessera restore --allow-older` accepts");
-  }
 
   const bool fills_new_cluster = admin && loss.is_of_new_cluster && origin.is_archive();
-  const Prefixes whole =
-      origin.whole_prefixes(fills_new_cluster ? cli::owed_prefixes(*admin, loss.number) : archiving.prefixes);
+  const Prefixes whole = origin.whole_prefixes(fills_new_cluster ? cli::owed_prefixes(*admin, loss.number)
+                                                                 : loss.spec.archiving.prefixes);
   const Prefixes left_out =
       origin.is_archive() ? Prefixes() : left_to_the_archive(flags, loss, origin.archiving().prefixes);
-  const auto is_own = [&](Bytes key) { return !has_prefix(left_out, key); };
+  if (part_admin) cli::note_part(*part_admin, flags.part, {loss.number, left_out, origin.time_ms()});
+  std::optional<cli::BackupsPart> backup;
+  if (admin && origin.is_archive()) {
+    backup = cli::backups_part(*admin, loss.number);
+    if (!backup) backup = cli::parts_so_far(*admin, loss.number);
+    if (origin.knows_of_backup()) cli::note_backup(*admin);
+  }
+  // Where both have a prefix, the newer one says which of its keys exist.
+  const bool is_older = backup && backup->taken_at_ms > origin.time_ms();
+  const bool yields = is_older && !flags.overwrite;
+  const Prefixes own = yields ? backup->left_out : Prefixes{""};
+  const auto is_own = [&](Bytes key) { return has_prefix(own, key) && !has_prefix(left_out, key); };
   FilteredSource source(origin.source(), is_own, false);
   Restored tally;
   try {
     if (!flags.keep_existing && flags.is_whole()) sweep(config.client, "", Sweep::kIdsOfAbsentKeys, is_own);
     if (flags.chooses()) {
       put_back(flags, config, source, whole, left_out, tally);
-    } else if (admin && origin.is_archive() && outdates_a_backup(*admin, loss, origin, whole)) {
+    } else if (admin && origin.is_archive() && !is_older && follows_a_backup(loss, backup, whole)) {
       replace_unseen_keys(flags, config.client, source, whole, tally);
     } else {
       restore(config.client, source, flags.threads, flags.overwrite, loss.number != 0, tally);
@@ -244,36 +288,33 @@ void restore_from(const Flags& flags, Origin& origin) {
       admin &&
       (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
                            : cli::finish_backups_restore(*admin, {loss.number, left_out, origin.time_ms()},
-                                                         may_await_an_archive(flags, loss)));
+                                                         may_await_an_archive(flags, *admin, loss)));
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
   if (loss.number == 0 && !left_out.empty())
     std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
                  "deleted.\n";
-  if (!is_awaited || has_ended) return;
-  if (!left_out.empty() && loss.awaits_archive()) {
-    std::cout << "The archived keys were left out, and the loss is still open. Now restore the archive with "
-                 "--keep-existing. If it is gone, restore this backup again with --keep-existing "
-                 "--without-archive.\n";
-  } else if (admin && !origin.is_archive()) {
-    std::cout << "The loss is still open. If the old cluster had an archive, now restore that with "
-                 "--keep-existing. "
-                 "Otherwise run `tessera restore --finish --without-archive`.\n";
-  } else if (admin) {
-    std::cout << cli::kOthersAwaitBackup << ".\n";
-  } else {
-    std::cout << "Once all the keys are back, run `tessera restore --finish`.\n";
-  }
+  if (yields && !covers(backup->left_out, whole))
+    std::cout << "The backup is newer than the archive, so the keys that it covers were left alone.\n";
+  if (is_awaited && !has_ended) tell_next_step(flags, loss, origin, left_out);
 }
 
 void finish(const Flags& flags) {
   cli::Admin admin(keeper::require_config_with_etcd());
   const cli::OpenLoss loss = cli::await_open_loss(admin.config());
   if (loss.number == 0) throw Failure(TESSERA_CONFLICT, "nothing awaits a restore");
-  cli::BackupsPart part = cli::backups_part(admin, loss.number).value_or(cli::BackupsPart{loss.number});
+  const cli::BackupsPart parts =
+      cli::parts_so_far(admin, loss.number).value_or(cli::BackupsPart{loss.number});
+  cli::BackupsPart part = cli::backups_part(admin, loss.number).value_or(parts);
   part.left_out = left_to_the_archive(flags, loss, part.left_out);
-  if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, loss))) {
+  if (!flags.without_archive && !covers(part.left_out, parts.left_out)) {
+    throw Failure(
+        TESSERA_CONFLICT,
+        "the backup's parts have left keys to the archive that it lacks, so restore each part again. "
+        "To give those keys up, add --without-archive");
+  }
+  if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, admin, loss))) {
     throw Failure(TESSERA_CONFLICT,
                   "the loss stays open until the archive has been restored with --keep-existing. If there is "
                   "none, or to give its keys up, add --without-archive");

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A cold start makes no backed-up key absent (docs/archive.md, "After a power cut").
 
 The cluster's first backup is taken while etcd is down. The keepers restart before etcd does. Later power is

@@ -43,6 +43,22 @@ class Archived(ByHand):
         for node in self.processes:
             self.boot(node)
 
+    def copy_disk(self, node):
+        """Returns a function that puts the copy back."""
+        self.kill(node)
+        shutil.copytree(self.dir / node, self.dir / f"copy-of-{node}")
+        self.boot(node)
+
+        def put_back():
+            shutil.rmtree(self.dir / node)
+            shutil.move(self.dir / f"copy-of-{node}", self.dir / node)
+
+        return put_back
+
+    def await_log(self, *texts):
+        log = self.dir / "archivers.log"
+        until(lambda: any(text in log.read_text() for text in texts), 60, f"an archiver says {texts}")
+
     def lose_etcd_too(self):
         self.cut_power(lambda: shutil.rmtree(self.dir / "etcd-0"))
         until(lambda: self.run("create", "--for-restore", **self.flags).returncode == 0, 60, "create")
@@ -53,7 +69,7 @@ class Archived(ByHand):
         self.must("accept-loss", "--yes")
 
     def await_cold_start(self):
-        until(lambda: "serves again" in (self.dir / "archivers.log").read_text(), 60, "the cold start")
+        self.await_log("serves again")
 
     def lose_blocks(self):
         until(lambda: b" 0 B to fold" in self.run("status").stdout, 60, "the log is folded")
