@@ -110,6 +110,13 @@ void Scrubber::skip_to(uint64_t bookmark) {
   std::erase_if(pass_->segments, [&](uint32_t id) { return id > at.offset; });
 }
 
+// Whoever asked for a pass reads its outcome from status as soon as it ends. A slot's repair takes a new
+// home, and only the next count tells whether its key was lost.
+bool Scrubber::awaits_outcome() {
+  return is_among_segments() && pass_->requested && pass_->segments.empty() && walk_.current() == nullptr &&
+         (!owner_.damaged_slots().empty() || (pass_->has_damaged_slots && !segments_.counted()));
+}
+
 bool Scrubber::due() {
   if (!owner_.suspect_slots().empty()) return true;
   const Time now = owner_.env().now();
@@ -118,7 +125,8 @@ bool Scrubber::due() {
   const bool alarmed = alarmed_ && now >= next_alarm_ && !(pass_ && pass_->alarm);
   const bool whole = requested || (!pass_ && owner_.certain() && routine_pass_due());
   if (!whole && !alarmed)
-    return pass_ && (pass_->requested || pass_->alarm || now >= next_step_ || is_among_segments());
+    return pass_ && !awaits_outcome() &&
+           (pass_->requested || pass_->alarm || now >= next_step_ || is_among_segments());
 
   if (whole || !pass_) begin_pass(whole || now >= next_alarmed_segments_);
   if (whole) {
@@ -166,7 +174,7 @@ Task<bool> Scrubber::scrub_more() {
   for (; walk_.current() == nullptr && !pass_->segments.empty(); pass_->segments.pop_back())
     walk_.begin(pass_->segments.back());
   if (SegmentState* state = walk_.current()) co_return co_await scrub_segment(*state);
-  co_return co_await end_pass();
+  co_return awaits_outcome() || co_await end_pass();
 }
 
 Task<bool> Scrubber::end_pass() {
@@ -267,6 +275,7 @@ Task<bool> Scrubber::mend_live_slot(SlotAt& live, Slot saved) {
   if (mended) TESSERA_PROBE("live slot mended in place");
   if (mended) co_return true;
   owner_.damaged_slots().insert(live.index);
+  if (pass_) pass_->has_damaged_slots = true;
   needs_new_home_ = true;
   await_new_home_.emplace(owner_.view().epoch, live.index);
   co_return true;

@@ -122,6 +122,19 @@ void a_garbled_slot_is_all_that_is_left(Stage& stage) {
   expect_the_sword_lost(stage);
 }
 
+void a_scrub_finds_a_slot_wiped_on_both_copies(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  for (const size_t copy : {1, 0}) overwrite(stage, slot_of_sword(stage, copy), std::string(kWordBytes, 'x'));
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  uint64_t lost_keys = 0;
+  stage.await_status("the scrub has ended", [&](const ClusterStatus& status) {
+    lost_keys = status.total.lost_keys;
+    return status.total.scrubs_done != 0;
+  });
+  expect(lost_keys == 1, "status counts the key by then");
+  expect_the_sword_lost(stage);
+}
+
 void a_move_meets_a_garbled_slot(Stage& stage) {
   put_and_fold(stage, "sharp");
   garble(stage, 0);
@@ -258,6 +271,7 @@ std::vector<Story> slot_stories() {
        {.fold_age_ms = 10},
        {"replay_ignores_anchors"}},
       {"AGarbledSlotIsAllThatIsLeft", a_garbled_slot_is_all_that_is_left, kSlow, {}},
+      {"AScrubFindsASlotWipedOnBothCopies", a_scrub_finds_a_slot_wiped_on_both_copies, kSlow, {}},
       {"AMoveMeetsAGarbledSlot", a_move_meets_a_garbled_slot, kSlow, {}},
       {"SlotsDriftAwayFromTheirAnchors",
        slots_drift_away_from_their_anchors,
