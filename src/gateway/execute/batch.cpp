@@ -1,5 +1,6 @@
 #include "gateway/execute/batch.h"
 
+#include "gateway/resp/text.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -8,8 +9,16 @@ namespace {
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
 constexpr const char* kNoRepeat =
-    "ERR not applied: a loss may have undone the same command, and without ONCE no repeat can be confirmed "
+    "ERR not applied: a loss may have undone such a change of this key, and without ONCE no repeat can be "
+    "confirmed "
     "on this connection; open a new one";
+
+bool builds_on_the_value(const Call& call) {
+  for (size_t i = 2; call.command->name == "set" && i < call.args.size(); ++i) {
+    if (is(call.args[i], "ifeq")) return true;
+  }
+  return call.command->has(Command::kAccumulates);
+}
 
 }  // namespace
 
@@ -139,18 +148,19 @@ void Batch::release_cell() {
 }
 
 // A plain write that replaces the value stands for any earlier one. Others are repeated only by the same
-// request id, or else by the same commands.
+// request id, or else by the same commands. One that accumulates may come again in any words, because those
+// can depend on the value that its client has read, or on whether the gateway knows its script.
 Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
   auto write = Unsynced::Write::of(key(), request_id_, loss_mark);
-  if (watched_ && request_id_.empty()) {
-    write.name_by("watch");  // Its words depend on the value that its client has read.
-    write.accumulates = true;
-  } else if (op_ == TESSERA_UPDATE && request_id_.empty()) {
-    for (const auto& [command, args] : calls_) {
-      write.name_by(command->name);
-      for (size_t i = 0; i < args.size(); ++i) write.name_by(args[i]);
-      write.accumulates |= command->has(Command::kAccumulates);
-    }
+  if (op_ != TESSERA_UPDATE || !request_id_.empty()) return write;
+  write.accumulates = watched_ || std::ranges::any_of(calls_, builds_on_the_value);
+  if (write.accumulates) {
+    write.name_by("accumulates");
+    return write;
+  }
+  for (const auto& [command, args] : calls_) {
+    write.name_by(command->name);
+    for (size_t i = 0; i < args.size(); ++i) write.name_by(args[i]);
   }
   return write;
 }
@@ -159,7 +169,7 @@ Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
 bool Batch::may_repeat_in_vain() const {
   if (op_ != TESSERA_UPDATE || !session_->unsynced.has_told()) return false;
   const Unsynced::Write write = as_unsynced(0);
-  return write.accumulates && session_->unsynced.is_in_doubt(write.name);
+  return write.accumulates && session_->unsynced.may_be_repeated(write.name);
 }
 
 void Batch::finish(const tessera_result& result) {

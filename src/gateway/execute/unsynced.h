@@ -4,7 +4,9 @@
 // only when every one of these writes has been repeated.
 #pragma once
 
+#include <bitset>
 #include <map>
+#include <memory>
 
 #include "base/random.h"
 #include "gateway/memory.h"
@@ -34,19 +36,30 @@ class Unsynced {
   void add(Write write);
   void note_synced();
   // A WAITAOF has told of the loss with that mark. Until then no caller has a reason to repeat anything.
-  void note_told(uint64_t loss_mark) { told_mark_ = loss_mark; }
+  void note_told(uint64_t loss_mark);
   bool has_told() const { return told_mark_ != 0; }
-  // Whether it has told of a loss that may have undone a write of that name.
-  bool is_in_doubt(uint64_t name) const;
+  // Whether a WAITAOF has failed behind a write of that name that accumulates, and none has succeeded since.
+  // Its caller may be repeating it. After thousands of such names, this is true of some others too.
+  bool may_be_repeated(uint64_t name) const;
   // A loss mark from before all of them.
   uint64_t loss_mark() const;
 
  private:
+  // Two Bloom filters, which lose no name however many there are.
+  struct Accumulated {
+    std::bitset<UINT16_MAX + 1> all;
+    std::bitset<UINT16_MAX + 1> told;
+  };
+
+  bool is_in_doubt(uint64_t name) const;
+  size_t held_bytes() const;
+
   std::map<uint64_t, uint64_t> marks_;    // The lowest of each name.
   uint64_t forgotten_mark_ = UINT64_MAX;  // The lowest of those for which there was no room.
   // With no write here, the client may mean those of a connection that has broken, at any time in the past.
   uint64_t last_mark_ = UINT64_MAX;
   uint64_t told_mark_ = 0;
+  std::unique_ptr<Accumulated> accumulated_;
   Charge charge_;
 };
 
