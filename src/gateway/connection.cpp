@@ -74,6 +74,11 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
 
+// Writes may be waiting for a close that it has not read.
+Connection::~Connection() {
+  if (!has_noted_close_) session_.shared.closes.forget(socket_->descriptor(), session_.id);
+}
+
 Guarded::View Connection::view() {
   return {.socket = socket_ ? &*socket_ : nullptr,
           .input = in_.bytes(),

@@ -16,6 +16,7 @@ class Connection final : StreamEvents, Guarded {
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
   Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
              Shared& shared, uint64_t id, const Time& caught_up_at, std::function<void()> on_end);
+  ~Connection();
 
   // To be called about once a second.
   void tend();
