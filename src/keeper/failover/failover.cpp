@@ -9,6 +9,7 @@
 #include "keeper/failover/new_copies.h"
 #include "keeper/failover/replay.h"
 #include "keeper/failover/schedule.h"
+#include "keeper/hidden_chunks.h"
 #include "keeper/repair/losses.h"
 #include "keeper/stream/pass_record.h"
 
@@ -175,6 +176,7 @@ class Failover {
       if (i > 0 && TESSERA_MUTANT(give_without_cut)) continue;
       if (!co_await seal_log(owner_, kept[i], table_)) co_return false;
     }
+    if (replays() && !co_await recover_hidden_chunks(owner_, log_holder(), table_)) co_return false;
     note_end_of("seal");
     co_return true;
   }

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "keeper/compaction/fold_notes.h"
 #include "keeper/failover/election.h"
+#include "keeper/hidden_chunks.h"
 
 namespace tessera {
 namespace {
@@ -37,6 +38,19 @@ Task<bool> read_chunk(ShardOwner& owner, const Copy& copy, const ChunkTable& tab
     if (owner.layout().names_a_slot(header.slot, header.epoch))
       slots.push_back(
           {header.slot, RecordCodec::peek_slot(frame.record().data(), 0, chunk.address_of(frame))});
+  }
+  co_return true;
+}
+
+// Puts the frames that `copy` has whole into the same chunk of another copy.
+Task<bool> add_own_frames(ShardOwner& owner, const Copy& copy, const ChunkTable& table, uint32_t head,
+                          const ChunkBytes& theirs) {
+  Scratch scratch;
+  std::vector<ChunkBytes> own;
+  if (!co_await read_chunks(owner, copy, table, {&head, 1}, true, scratch, own)) co_return false;
+  for (const Frame& frame : own.front().examine(owner.codec())) {
+    if (frame.good() && frame.end() <= theirs.bytes.size())
+      append(&theirs.bytes[frame.offset], bytes_in(frame.bytes));
   }
   co_return true;
 }
@@ -115,19 +129,24 @@ bool may_trust_copies(ShardTerm& owner, const View& view, std::span<const Lapse>
 
 Task<bool> take_missing_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, const Copy& other) {
   ChunkTable theirs;
-  if (!co_await read_chunk_table(owner, other, theirs)) co_return false;
+  if (!co_await read_chunk_table(owner, other, theirs) ||
+      !co_await recover_hidden_chunks(owner, other, theirs))
+    co_return false;
   const auto nonce_of = [](Word word) { return ChunkEntry(word).nonce(); };
   Scratch scratch;
   for (uint32_t head = 0; head < theirs.size() && !TESSERA_MUTANT(lapse_takes_no_chunks); ++head) {
     const ChunkEntry entry(theirs[head]);
     // One that is open was taken after the seal.
-    if (entry.units() == 0 || entry.open() || !holds_its_units(theirs, head) ||
-        (nonce_of(table[head]) == entry.nonce() && holds_its_units(table, head)))
-      continue;
+    if (entry.units() == 0 || entry.open() || !holds_its_units(theirs, head)) continue;
+    const bool is_shared = nonce_of(table[head]) == entry.nonce() && holds_its_units(table, head);
+    if (is_shared && ChunkEntry(table[head]).used()) continue;
     ChunkBytes chunk;
     std::vector<SlotAt> logged;
     if (!co_await read_chunk(owner, other, theirs, head, scratch, chunk, logged)) co_return false;
-    bool is_wanted = !logged.empty();
+    const bool is_damaged = std::ranges::any_of(chunk.examine(owner.codec()), &Frame::lost) &&
+                            !TESSERA_MUTANT(lapse_drops_damage);
+    if (is_shared && is_damaged && !co_await add_own_frames(owner, copy, table, head, chunk)) co_return false;
+    bool is_wanted = is_damaged || (!is_shared && !logged.empty());
     ChunkTable merged = table;
     for (uint32_t rival = 0; rival < head + entry.units() && is_wanted; ++rival) {
       const ChunkEntry mine(table[rival]);

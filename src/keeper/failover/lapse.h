@@ -27,7 +27,8 @@ bool is_vouched_for(ShardTerm& owner, const Copy& copy);
 // all of them have lapsed unwatched and one that is out may have what they have lost.
 bool may_trust_copies(ShardTerm& owner, const View& view, std::span<const Lapse> lapses, bool can_wait);
 
-// Adds to a sealed log the chunks that only another has. The transfer completes those that both have.
+// Adds to a sealed log the chunks that only another has, and the damaged frames, each of which may be a write
+// that it has lost. The transfer completes the other chunks that both have.
 Task<bool> take_missing_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, const Copy& other);
 
 // Call it after a replay whose fence came after the lapses were found.
