@@ -146,22 +146,30 @@ bool counts_every_key(Cluster& cluster, const ClusterStatus& status) {
   return status.total.counted != 0 && status.total.keys == keys;
 }
 
+// A keeper may publish a commit that etcd has lost, or a draft. A recovery of etcd outranks the drafts of a
+// keeper that it has yet to depose, and if those replace the home, only a standby knows.
+View view_in_force(const ShardImage& by_etcd) {
+  const View& stored = by_etcd.view;
+  for (const Copy& standby : std::span(stored.copies).subspan(1)) {
+    if (by_etcd.server(standby.member) == nullptr) continue;
+    View later = by_etcd.published(standby);
+    if (later.epoch > stored.epoch && !later.copies.empty() &&
+        later.copies.front().salt != stored.copies.front().salt)
+      return later;
+  }
+  const View published = by_etcd.published(stored.copies.front());
+  return published.revision > stored.revision || published.origin > stored.origin ? published : stored;
+}
+
 }  // namespace
 
 void audit_copies(Cluster& cluster) {
   for (const auto& [shard, stored] : cluster.views_in_force()) {
     const ShardImage by_etcd(cluster, stored);
-    // A recovery of etcd outranks the drafts of a keeper that it has yet to depose, and those may move the
-    // home.
-    const auto is_fenced = [&](const Copy& copy) {
-      return by_etcd.server(copy.member) != nullptr && by_etcd.published(copy).epoch > by_etcd.view.epoch;
-    };
-    if (!by_etcd.is_working() || std::ranges::any_of(stored.copies, is_fenced)) continue;
-    // A keeper may publish a commit that etcd has lost, or a draft. That view is then the one in force.
-    const View published = by_etcd.published(stored.copies.front());
-    const View& view =
-        published.revision > stored.revision || published.origin > stored.origin ? published : stored;
+    if (!by_etcd.is_working()) continue;
+    const View view = view_in_force(by_etcd);
     const ShardImage image(cluster, view);
+    if (view.epoch != stored.epoch && !image.is_working()) continue;
     const std::vector<Slot> live = image.slots(view.copies.front());
     audit_index(image, live);
     audit_log(image, view.copies.front(), live);

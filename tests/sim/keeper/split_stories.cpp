@@ -219,12 +219,16 @@ void no_child_is_born_of_a_split_that_only_etcd_has(Stage& stage) {
 }
 
 // The parent's receipts are erased, as if its next worker came after the child's.
+// The parent's receipts are erased, so it must not fold between the split and the birth.
+template <bool kIsBorn>
 void the_home_goes_back_to_before_the_child_had_its_log(Stage& stage) {
   begin_a_split(stage);
+  if (kIsBorn) stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
   ServerProcess& home = stage.home();
   stage.until_probe("extents given");
   const std::string snapshot = home.snapshot();
-  stage.until_probe("child kept as a ward");
+  kIsBorn ? stage.await("the child is born", [&] { return stage.views().size() == 2; })
+          : stage.until_probe("child kept as a ward");
   stage.keeper().kill();
   stage.world.run_for(3s);
   home.go_back(snapshot);
@@ -232,12 +236,29 @@ void the_home_goes_back_to_before_the_child_had_its_log(Stage& stage) {
   for (ServerProcess& server : stage.servers)
     std::fill_n(&server.region()[directory.receipt(ShardId{0}, 0)], directory.receipt_words() * kWordBytes,
                 0);
+  // The next keeper first stores the ward's last draft, in which nobody is served after a lapse.
+  const Epoch drafted = load<EpochWord>(&stage.standby().region()[Directory::signs(ShardId{1})]).epoch;
   stage.add_keeper();
   stage.await("the child is born", [&] { return stage.views().size() == 2; });
   const auto child = [&] { return &stage.views().at(ShardId{1}); };
-  stage.await("the child serves", [&] { return child()->active || child()->stranded; });
+  stage.await("the child serves",
+              [&] { return (child()->active && child()->epoch > drafted) || child()->stranded; });
   expect(child()->active && child()->member_at(home.role.address)->life != 0,
          "the child knows that it went back");
+  if (kIsBorn) stage.edit([](Spec& spec) { spec.tuning.fold_paused = 0; });
+  end_a_split(stage);
+}
+
+void the_home_goes_back_to_before_a_split_and_the_folds_behind_it(Stage& stage) {
+  begin_a_split(stage);
+  ServerProcess& home = stage.home();
+  stage.until_probe("extents given");
+  const std::string snapshot = home.snapshot();
+  stage.await("the child is born", [&] { return stage.views().size() == 2; });
+  stage.keeper().kill();
+  stage.world.run_for(3s);
+  home.go_back(snapshot);
+  stage.add_keeper();
   end_a_split(stage);
 }
 
@@ -464,8 +485,12 @@ std::vector<Story> split_stories() {
        no_child_is_born_of_a_split_that_only_etcd_has,
        kFolding,
        {"birth_before_quorum"}},
-      {"TheHomeGoesBackToBeforeTheChildHadItsLog",
-       the_home_goes_back_to_before_the_child_had_its_log,
+      {"TheHomeGoesBackToBeforeTheChildHadItsLog", the_home_goes_back_to_before_the_child_had_its_log<true>,
+       kFolding},
+      {"TheHomeGoesBackToBeforeASplitAndTheFoldsBehindIt",
+       the_home_goes_back_to_before_a_split_and_the_folds_behind_it, kFolding},
+      {"TheHomeGoesBackToBeforeAWardHadItsLog",
+       the_home_goes_back_to_before_the_child_had_its_log<false>,
        kFolding,
        {"child_without_receipts"}},
       {"ARecoveryFindsAChildWhoseParentHasVanished",
