@@ -52,13 +52,17 @@ struct Intent {
   int64_t began_ms = 0;
   // The last loss that the anchor's shard had accepted. A later one may have taken the decision.
   uint64_t losses = 0;
-  bool changes = false;  // Otherwise it only locks the key, and `next` is empty.
+  bool changes = false;  // Otherwise it only locks the key, and `next` is absent.
   // The transaction takes effect before its commit, when it checks keys that it has not locked. So gets must
   // wait for its end.
   bool hides = false;
   bool fenced = false;  // No transaction may use the version of `next` as its ticket.
   Bytes anchor;
   KeyContents next;
+
+  // In the anchor's lock of one that hides: the time after which it begins no commit, or 0 for none.
+  int64_t commit_by_ms() const { return changes ? 0 : next.expires_at_ms; }
+  void set_commit_by(int64_t time_ms) { next.expires_at_ms = time_ms; }
 };
 
 // It says that a transaction has committed, and stays until none of the listed keys has its intent.

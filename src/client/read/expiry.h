@@ -26,6 +26,9 @@ inline bool may_expire(const Record& record) {
   return record.expires_at_ms != 0 && record.expires_at_ms != kPendingExpiry && !record.ghost;
 }
 
+// A reader that has had Fetch::kChanged more often than this takes a turn among the key's writers.
+constexpr uint32_t kMostExpiriesMissed = 1;
+
 // Makes the expiry of the sighted record final. Fetch::kFound means that the key may be reported as absent,
 // and Fetch::kChanged that its slot must be read again.
 Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen,

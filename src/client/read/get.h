@@ -70,6 +70,7 @@ class Get final : public Row {
     std::optional<tessera_version> known_version;  // Of a get with `if_changed`.
     Sight* sight = nullptr;                        // It gets the answer, in place of a user.
     bool thorough = false;  // Every slot is checked for damage and loss, even when there is a candidate.
+    uint32_t expiries_missed = 0;  // The key was written again before its expiry was final.
     uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
     uint64_t admitted_bytes = 0;
     uint64_t awaited_bytes = 0;
@@ -118,6 +119,8 @@ class Get final : public Row {
   Sight sight_of(const Record& record, const Buffer& bytes) const;
   void end_sight(Cause cause, tessera_version stamp = {});
   Task<> read_past_guard(Sight seen);
+  Task<> read_in_turn();
+  void answer_with(const KeyContents& contents, tessera_version version, const Buffer& owner);
 
   // absence.cpp
   void check_bucket(SlotIndex first_index, const char* words);

@@ -31,6 +31,7 @@ void Get::after_unknown_write(Cause cause) {
     Sight seen = cause.status == TESSERA_OK ? sight_of(record, bytes) : Sight{};
     extras_->sight->found = std::move(seen.found);
     extras_->sight->version = seen.version;
+    extras_->sight->is_claimed = candidate_.slot.claims() > 0;
     end_sight(cause, seen.stamp);
     return true;
   }
@@ -64,12 +65,24 @@ Task<> Get::read_past_guard(Sight seen) {
   co_await engine().transactions().resolver().read_past(key(), std::move(seen),
                                                         {party().submitted + party().timeout}, reading);
   if (reading.cause.status != TESSERA_OK) co_return end(reading.cause);
-  if (!reading.contents.present) co_return end(kAbsent);
-  answer({.value = {reading.contents.value.data(), reading.contents.value.size()},
-          .version = reading.version,
-          .expires_at_ms = reading.contents.expires_at_ms,
+  answer_with(reading.contents, reading.version, reading.owner);
+}
+
+Task<> Get::read_in_turn() {
+  // The write may need that memory.
+  release_memory();
+  const std::optional<StepOutcome> found =
+      co_await engine().transactions().resolver().read_in_turn(key(), party().submitted + party().timeout);
+  found ? answer_with(found->contents, found->version, found->owner) : retry();
+}
+
+void Get::answer_with(const KeyContents& contents, tessera_version version, const Buffer& owner) {
+  if (!contents.present) return end(kAbsent);
+  answer({.value = {contents.value.data(), contents.value.size()},
+          .version = version,
+          .expires_at_ms = contents.expires_at_ms,
           .message = ""},
-         reading.owner);
+         owner);
 }
 
 }  // namespace tessera

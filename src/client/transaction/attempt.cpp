@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kBetweenLooksAtALostKey = 500ms;
 // A life may be too short for any attempt.
 constexpr int kMostLateCommits = 2;
+// That is under a second, unless this client's writes are slow.
+constexpr int kPatiencesToCommit = 6;
 
 constexpr Cause kInterrupted{kAborted, "a fault interrupted the transaction"};
 constexpr Cause kUnknownCommit{TESSERA_UNKNOWN,
@@ -155,9 +157,19 @@ bool Transaction::may_skip_lock(size_t anchor) const {
                                        TESSERA_MUTANT(ticket_on_an_old_view));
 }
 
+// Gets wait for this attempt, and with no keeper no write could end it.
+void Transaction::limit_time_to_commit() {
+  const Time now = host_.env.now();
+  Intent& terms = current_.attempt.terms;
+  if (const std::optional<ClusterTime> time = host_.cluster.time().at(now, now))
+    terms.set_commit_by(std::max(time->latest_ms, terms.began_ms) +
+                        (kPatiencesToCommit * host_.patience.limit(now) / 1ms));
+}
+
 // The lock may bring news of a loss. That one cannot take the decision, which is yet to be made.
 Task<Cause> Transaction::lock_anchor() {
   const size_t anchor = current_.anchor;
+  if (current_.attempt.terms.hides && !was_slow_to_commit_) limit_time_to_commit();
   const Cause cause = co_await send(Role::kLock, Indexes(1, anchor));
   if (cause.status != TESSERA_OK || repeated_ || TESSERA_MUTANT(losses_from_before_the_lock)) co_return cause;
   if (!may_anchor(anchor) && !co_await await_anchor(anchor)) co_return refuse(anchor, kNoAnswer);
@@ -329,6 +341,7 @@ Task<Cause> Transaction::commit(Role role) {
   const Cause cause = co_await send(role, Indexes(1, current_.anchor));
   if (cause.status == TESSERA_UNKNOWN && role == Role::kCommit) co_return co_await end_doubt();
   if (cause.status == kAborted && Bytes(cause.message) == kLateCommit.message) ++late_commits_;
+  if (cause.status == kAborted && Bytes(cause.message) == kSlowCommit.message) was_slow_to_commit_ = true;
   current_.committed = cause.status == TESSERA_OK && !repeated_;
   co_return cause;
 }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 5ms;
+constexpr Duration kWithoutWrites = 25ms;  // Between a reader's looks.
 constexpr Intent kNoTerms;
 
 Guard guard_in(const Sight& seen) { return seen.found ? guard_of(seen.found->record) : Guard{}; }
@@ -79,9 +80,12 @@ Task<> Resolver::read_past(Bytes key, Sight seen, Waiter waiter, Reading& readin
         continue;
       }
       // By now a value that the attempt has tested may have expired, and its commit may still be on its way.
-      if (fate == Fate::kOpen && intent->changes && is_old(intent->began_ms) && takes_writes(key) &&
-          takes_writes(intent->anchor) && !TESSERA_MUTANT(get_passes_old_intent))
+      if (fate == Fate::kOpen && intent->changes && is_old(intent->began_ms) && can_end(key, *intent) &&
+          !TESSERA_MUTANT(get_passes_old_intent))
         fate = Fate::kChecking;
+      if (fate == Fate::kChecking && !can_end(key, *intent) &&
+          co_await has_missed_its_commit(*intent, waiter.deadline))
+        fate = Fate::kOpen;
       if (fate == Fate::kCommitted && intent->changes && !TESSERA_MUTANT(get_ignores_decision))
         read_new_value(*intent, reading);
     }
@@ -97,6 +101,19 @@ Task<> Resolver::read_past(Bytes key, Sight seen, Waiter waiter, Reading& readin
 bool Resolver::takes_writes(Bytes key) const {
   Shard* shard = host_.shard_of(host_.hash_of(key));
   return shard != nullptr && shard->route(host_.cluster.moment(), Use::kWrite) != nullptr;
+}
+
+// A commit claims the anchor's slot before it looks at the time. So if there is no claim once that time has
+// passed, the attempt never commits.
+Task<bool> Resolver::has_missed_its_commit(const Intent& intent, Time deadline) {
+  const std::optional<ClusterTime> time =
+      co_await await_time(std::min(deadline, host_.env.now() + kWithoutWrites));
+  if (!time) co_return false;
+  const Sight anchor = co_await look(intent.anchor, deadline);
+  const Guard guard = guard_in(anchor);
+  const int64_t by_ms = guard.has_intent_of(intent.id) ? guard.intent->commit_by_ms() : 0;
+  co_return by_ms != 0 && time->earliest_ms > by_ms + kClockRoundingMs &&
+      (!anchor.is_claimed || TESSERA_MUTANT(get_passes_a_claimed_commit));
 }
 
 // As much of the fate of an intent on the key as a get needs.
@@ -120,6 +137,7 @@ Task<Cause> Resolver::settle_reading(Bytes key, const Guard& guard, Fate fate, i
   }
   if (stands) co_return Cause{};
   TESSERA_PROBE("get waited for a transaction");
+  waiter.only_reads = !waiter.priority && fate == Fate::kChecking;
   if (guard.intent) co_return co_await await_end(key, *guard.intent, waiter, fate);
   // Only a write makes the expiry of such a record final.
   co_return co_await touch(key, waiter.deadline);
@@ -129,6 +147,17 @@ Task<Cause> Resolver::touch(Bytes key, Time deadline) {
   Finding unused;
   const Cause cause = co_await write(key, Role::kLook, kNoTerms, deadline, unused);
   co_return cause.status == TESSERA_UNKNOWN ? Cause{} : cause;
+}
+
+Task<std::optional<StepOutcome>> Resolver::read_in_turn(Bytes key, Time deadline) {
+  if (!takes_writes(key) || TESSERA_MUTANT(reader_chases_expiries)) co_return std::nullopt;
+  TESSERA_PROBE("reader took a writer's turn");
+  Finding found;
+  const Cause cause = co_await write(key, Role::kAlone, kNoTerms, deadline, found);
+  // A value that this client has put in the same record had no version yet.
+  if (cause.status != TESSERA_OK || !found.step || (found.step->found && found.step->version.slot == 0))
+    co_return std::nullopt;
+  co_return std::move(found.step);
 }
 
 Task<Sight> Resolver::look(Bytes key, Time deadline) {
@@ -222,6 +251,12 @@ Task<Cause> Resolver::await_end(Bytes key, const Intent& intent, Waiter waiter, 
     const Sight seen = co_await look(key, waiter.deadline);
     if (!guard_in(seen).has_intent_of(intent.id)) co_return seen.cause;
     if (left <= 0ns || fate == Fate::kGone) break;
+  }
+
+  if (waiter.only_reads && !can_end(key, intent)) {
+    if (fate == Fate::kChecking)
+      co_await sleep_for(env, std::clamp<Duration>(waiter.deadline - env.now(), 0ns, kWithoutWrites));
+    co_return Cause{};
   }
 
   // A get rests on clocks, and a write does not. So even an attempt that seems gone is fenced first.

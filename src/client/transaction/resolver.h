@@ -20,6 +20,7 @@ struct Waiter {
   // Set for a transaction that holds keys. It waits only for those of a higher number, so waits form no
   // cycle. In place of any other wait it gets kMetIntent, and must let its keys go.
   std::optional<uint64_t> priority;
+  bool only_reads = false;  // It begins no write that would have to wait for a keeper.
 };
 
 class Resolver {
@@ -33,6 +34,10 @@ class Resolver {
   // Makes a write that changes nothing. Like any write, it settles an abandoned record and deletes an expired
   // value.
   Task<Cause> touch(Bytes key, Time deadline);
+
+  // The same, for a reader that keeps finding the key expired and claimed. A write gets its turn among the
+  // key's writers. Yields nothing if the reader must look again.
+  Task<std::optional<StepOutcome>> read_in_turn(Bytes key, Time deadline);
 
   // Waits until the key's present intent, if it has one, has been finished or undone. If that can never be,
   // it yields kFateLost and sets `lost`.
@@ -54,11 +59,15 @@ class Resolver {
   Task<Cause> learn_effect(Bytes key, const Intent& intent, Time deadline, Fate& fate);
   Task<Cause> settle_reading(Bytes key, const Guard& guard, Fate fate, int64_t ends_at_ms, Waiter waiter,
                              bool& stands);
+  Task<bool> has_missed_its_commit(const Intent& intent, Time deadline);
   Task<Sight> look(Bytes key, Time deadline);
   Task<Cause> look_at_anchor(const Intent& intent, Time deadline, Fate& fate);
   Task<Cause> write(Bytes key, Role role, const Intent& terms, Time deadline, Finding& finding);
   Task<Cause> await_end(Bytes key, const Intent& intent, Waiter waiter, Fate& fate);
   bool takes_writes(Bytes key) const;
+  bool can_end(Bytes key, const Intent& intent) const {
+    return takes_writes(key) && takes_writes(intent.anchor);
+  }
   bool is_old(int64_t time_ms) const;
   bool is_abandoned(const Guard& guard) const;
   Task<> run_sweep(std::set<std::string, std::less<>>::iterator key);

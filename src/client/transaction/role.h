@@ -35,6 +35,7 @@ constexpr auto kCrowded = static_cast<tessera_status>(13);    // The key's decis
 
 constexpr Cause kLevelTooLow{TESSERA_INVALID, "transactions need format 4; run `tessera upgrade`"};
 constexpr Cause kLateCommit{kAborted, "too much of a new life had gone before the commit"};
+constexpr Cause kSlowCommit{kAborted, "gets may have stopped waiting for the commit"};
 constexpr Cause kFateLost{TESSERA_LOST,
                           "a transaction on the key was lost with another of its keys; restore the key, put "
                           "it or delete it"};
@@ -111,7 +112,8 @@ struct Sight : Errand {
   tessera_version version{};     // As users see it, if the record has a value or a mark.
   // If two sights of a key have the same one, nobody wrote the key between them.
   tessera_version stamp{};
-  Hoard* hoard = nullptr;  // It must have room for the record.
+  bool is_claimed = false;  // A writer may have logged a successor of `found`.
+  Hoard* hoard = nullptr;   // It must have room for the record.
 };
 
 // What a Submission has if it is one of a transaction's writes. Its `op` is then TESSERA_TRANSACTION.

@@ -100,6 +100,7 @@ class Transaction : public Pooled {
   Task<Cause> attempt_under_locks();
   bool may_anchor(size_t index) const;
   bool may_skip_lock(size_t anchor) const;
+  void limit_time_to_commit();
   Task<Cause> lock_anchor();
   Task<bool> await_anchor(size_t index);
   void begin_attempt(size_t anchor, Word ticket, bool hides);
@@ -139,6 +140,7 @@ class Transaction : public Pooled {
   int lost_races_ = 0;                      // How often keys that it had read without locks have changed.
   int endings_ = 0;                         // How often another client or a fault has ended an attempt.
   int late_commits_ = 0;                    // See Attempt::commit_by_ms.
+  bool was_slow_to_commit_ = false;         // Its later attempts take as long as they need.
   std::optional<size_t> obstacle_;          // The step that stopped the latest attempt.
 
   const uint64_t number_ = ++host_.submitted;

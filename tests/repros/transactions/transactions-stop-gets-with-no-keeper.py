@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """With every keeper down, a client that keeps making requests goes on with its gets and scans, also beside
 transactions.
 

@@ -197,6 +197,39 @@ void a_repeat_overtakes_the_commit_of_its_first_try(Stage& stage) {
   }
 }
 
+// The trade takes effect when it checks the price. So once the price has changed, a get of the old value
+// means that it never does. It stops after each of its messages in turn.
+void gets_meet_a_checking_trade_with_no_keeper(Stage& first) {
+  int passed = 0;
+  int waited = 0;
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    Stage stage = first.twin();
+    Trader owner(stage);
+    Trader reader(stage);
+    Steps steps = owner.prepare();
+    steps.push_back(step(TESSERA_GET, "price", {}, reader.call(step(TESSERA_PUT, "price", "1")).version));
+    const auto trade = owner.submit(steps);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.machine.pause();
+    reader.call(step(TESSERA_PUT, "price", "2"));
+    stage.keeper().kill();
+    for (int i = 0; i < 8; ++i, stage.world.run_for(500ms)) reader.get("price");
+    const bool is_committing =
+        std::ranges::any_of(stage.image().slots(stage.view().copies.front()), &Slot::claims);
+    tessera_request get = step(TESSERA_GET, "other");
+    get.timeout_ms = 500;
+    const Answer seen = reader.call(get);
+    expect(seen.status == TESSERA_OK || is_committing, "a get waits only for a commit that has begun");
+    passed += seen.value == "old" && has_guard(stage) ? 1 : 0;
+    waited += seen.status == TESSERA_OK ? 0 : 1;
+    owner.machine.resume();
+    stage.add_keeper();
+    stage.finish(trade);
+    expect(seen.value != "old" || reader.get("other") == "old", "no get has missed a trade that took effect");
+  }
+  expect(passed > 0 && waited > 0, "gets have met the trade both before and in its commit");
+}
+
 void a_frozen_trade_outlasts_its_id(Stage& stage) {
   Trader bo(stage);
   bo.call(count_both(), kWithId);
@@ -489,6 +522,10 @@ std::vector<Story> transaction_fault_stories() {
        a_counter_is_erased_in_a_full_cluster,
        {.slots = 1024, .region_bytes = 256 * kKiB}},
       {"AnEraseFailsBesideAnAddition", an_erase_fails_beside_an_addition, {}, {"erase_drops_live_additions"}},
+      {"GetsMeetACheckingTradeWithNoKeeper",
+       gets_meet_a_checking_trade_with_no_keeper,
+       kLongLog,
+       {"commit_after_its_time", "get_passes_a_claimed_commit"}},
       {"TradesWaitForASilentGroup", trades_wait_for_a_silent_group, kTwoGroups, {"steps_stay_charged"}},
       {"AnUnknownCommitsAnchorIsLostForAWhile",
        an_unknown_commits_anchor_is_lost_for_a_while,

@@ -2,6 +2,7 @@
 // messages in turn.
 #include <gtest/gtest.h>
 
+#include "sim/archives.h"
 #include "sim/transaction/market.h"
 
 namespace tessera::sim {
@@ -36,6 +37,7 @@ constexpr std::array kKinds{
     Kind{"CounterAdd", TESSERA_COUNTER_ADD, Use::kOther},
     Kind{"CounterGet", TESSERA_COUNTER_GET, Use::kOther},
     Kind{"CounterErase", TESSERA_COUNTER_DELETE, Use::kOther},
+    Kind{"Sync", TESSERA_SYNC, Use::kOther},
 };
 constexpr size_t kKindsWithIds = 7;
 constexpr size_t kKindsThatWrite = 8;
@@ -46,10 +48,21 @@ tessera_action write_two(void* /*context*/, tessera_item* item) {
   return TESSERA_WRITE;
 }
 
+// Only among several shards does a sync read its key, and go on to the others.
+Stage::Cast cast_for(Kind kind) {
+  Stage::Cast cast = kCast;
+  if (kind.op == TESSERA_SYNC) cast.shards = 2;
+  return cast;
+}
+
 // A cluster with a client that is about to make one kind of request.
 class Cell {
  public:
-  Cell(size_t kind, uint64_t seed) : stage(seed, kCast), kind_(kKinds[kind]) {
+  Cell(size_t kind, uint64_t seed) : stage(seed, cast_for(kKinds[kind])), kind_(kKinds[kind]) {
+    if (kind_.op == TESSERA_SYNC) {
+      start_archiving(stage, {""});
+      EXPECT_EQ(stage.finish(submit()).status, TESSERA_OK);
+    }
     if (kind_.op != TESSERA_LEASE && kind_.op != TESSERA_MARK) game.call(step(TESSERA_PUT, "key", "1"));
     before = game.get("key");
   }
