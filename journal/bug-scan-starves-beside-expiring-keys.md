@@ -8,6 +8,6 @@
 
 **Fix.** A reader now waits at that one slot, until its version changes or its claim goes. It makes the same test as before, only more often, so the answers rest on the same rule.
 
-**What remains.** A reader can still chase a key whose every value has expired by the time that it is stored, and is claimed again within a round trip. A first draft of the story did that, with lives of 150 ms and writes that took as long.
+**What remained** until [a later fix](bug-reader-of-an-expiring-key-starves.md). A reader could still chase a key whose every value has expired by the time that it is stored, and is claimed again within a round trip. A first draft of the story did that, with lives of 150 ms and writes that took as long.
 
 **Tests.** The story `AScanMeetsExpiredKeysWithClaims`, and the script.

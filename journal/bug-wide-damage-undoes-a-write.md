@@ -1,7 +1,5 @@
 # `wide-damage-undoes-a-write`
 
-One part of this is **open**: [an entry that turns into another good one](#what-is-left).
-
 **Found by** a review of the limits in the manual.
 
 **How it showed.** A standby's log was damaged in one of these ways, the home died, and a get gave the key's older value.
@@ -21,12 +19,20 @@ One part of this is **open**: [an entry that turns into another good one](#what-
 
 **Cost.** One CAS on each copy for each chunk, and 8 bytes in each WRITE of frames. No verb is added to a later write, and no message to any. More damage now ends as "lost", which is the point.
 
-## What is left
+## An entry that turns into another good one
 
 Damage can turn a chunk's first entry into a good entry of an empty chunk with another nonce. The copy then holds a fill and frames under an entry that does not name them. So does every copy on which a writer has just taken the place of a folded chunk.
 No reader can refuse the one without refusing the other, which is part of most failovers under load.
 
 By counting the words that pass, a random word does this about once in 2^32 times in a log of 4,096 units, and once in 2^28 in the largest. Damage that spares the owner's six bytes does it far more often, up to once in 1,000 times.
+
+**Fix.** The keeper refuses neither, and brings the chunk back (`keeper/hidden_chunks.h`). The fill's check can be inverted, and so gives the chunk's nonce. If the chunk was folded, the log is only as if it had yet to be freed, so no new level is needed.
+That does not hold for frames from before the last replay, for fold notes, or for another shard's frames in reused memory, and those stay out. Keepers now empty the fill of a chunk that they free, so that only damage and an older keeper's chunks take this path.
+A replay looks behind every first entry of the heir, and folding looks behind those that promise no frames.
+
+**Cost.** One WRITE of 16 bytes for each freed chunk on each copy, one more round in a poll that meets a new empty chunk, and one more round in a replay.
+
+**What remains.** Folding believes an entry that keeps its nonce and gives a smaller length, if both copies are damaged alike or the home's is. That has not been tried. Nor does a chunk come back if one of its frames is damaged too.
 
 | idea | verdict |
 |---|---|
@@ -34,4 +40,4 @@ By counting the words that pass, a random word does this about once in 2^32 time
 | Whoever frees a chunk erases its fill, so that a fill with no entry is damage | Keepers of format 4 leave their fills, so each failover in a rolling upgrade could lose its shard. It needs a new level too. Not built. |
 
 **Tests.** Six stories in `tests/sim/keeper/repair_stories.cpp`, from `TheHeirsFillAndTheEndOfItsLastFrameAreWiped` on, with the mutants `fill_unannounced` and `any_checked_entry`. Five were seen to fail before the fix, and `TheHeirsEntryAndLastFrameAreWiped` with its rule put back as it was.
-`TheHeirsEntryTurnsIntoThatOfAnEmptyChunk` is expected to fail.
+`TheHeirsEntryTurnsIntoThatOfAnEmptyChunk` failed until the second fix, which also has `TheHomesEntryTurnsIntoThatOfAnEmptyChunk`, `AWriterTakesThePlaceOfAChunkThatKeptItsFill` and the mutant `chunks_stay_hidden`.
