@@ -80,11 +80,15 @@ void Trades::send(ClientProcess& client, Group& group, checker::Errand made, uin
                 group.keys[0].name, describe(record), message);
   };
   trace("sends", "");
-  client.submit_raw(request, [&, trace, writes, follow_ups, start = world.now(),
+  client.submit_raw(request, [&, trace, writes, follow_ups, start = world.now(), op = request.op, lost_intents = lost_intents_,
                               strict = expects_answers_](const tessera_result& result) {
     errand.answer(result, steps_of(result), cluster_.ledger.tick(),
                   {cluster_.ledger.earliest_clock_ms(), cluster_.ledger.latest_clock_ms()});
     record = errand.record();
+    // A delete finds no value in a key that is lost, and an accepted loss in another shard can make it so.
+    if (op == TESSERA_DELETE && result.status == TESSERA_ABSENT && lost_intents_ != lost_intents &&
+        plan_.faults.disasters > 0)
+      record.accesses.front().test = Access::Test::kNone;
     trace("ends ", result.message);
     if (result.status != TESSERA_UNKNOWN) group.open_writes -= writes;
     if (result.status == TESSERA_OK && errand.is_transaction() && record.writes()) ++commits_;

@@ -4,6 +4,7 @@
 
 #include "checker/errand.h"
 #include "sim/plan.h"
+#include "sim/probes.h"
 
 namespace tessera::sim {
 
@@ -49,6 +50,8 @@ class Trades {
   uint64_t errands_ = 0;
   uint64_t commits_ = 0;
   bool expects_answers_ = false;
+  uint64_t lost_intents_ = 0;
+  ProbeWatch probes_{[this](std::string_view name) { lost_intents_ += name == "lost intent replaced" ? 1 : 0; }};
 };
 
 }  // namespace tessera::sim

@@ -30,6 +30,7 @@ Cause Planner::pass_intent(const Submission& request) {
   if (!intent_is_lost_) return kMet;
   if (!replaces_anything(request)) return kFateLost;
   if (given_.memory_full && request.op == TESSERA_PUT) return kFull;
+  TESSERA_PROBE("lost intent replaced");
   guard_.intent.reset();
   replace({});
   return {};

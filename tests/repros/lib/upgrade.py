@@ -74,6 +74,7 @@ def leases(cluster):
 
 
 def try_the_rolling_upgrade(cluster, old, new, expected):
+    address = cluster.home()  # A server without data may be stopped even with no keeper.
     install(cluster, new)
     cluster.kill(*cluster.keepers)
     if not (of_the_dead := leases(cluster)):
@@ -83,7 +84,6 @@ def try_the_rolling_upgrade(cluster, old, new, expected):
     time.sleep(3)  # For the new keepers to announce themselves, if they do.
     until(lambda: not leases(cluster) & of_the_dead, 20, "etcd has dropped the killed keepers")
     expect_refusal("a new keeper", (cluster.dir / "keeper-0.log").read_bytes())
-    address = cluster.addresses[cluster.servers[0]]
     for words in ["get", "item:1"], ["ok-to-stop", address, "--wait", "--timeout-s", 20], ["create"]:
         done = cluster.run(*words)
         expect_refusal(f"the new {words[0]}", done.stdout + done.stderr, done.returncode)
