@@ -37,6 +37,7 @@ class Streamer {
   Task<bool> take_over();
   bool awaits_last_batch(uint64_t pass) const { return !sent_.empty() && sent_.front() <= pass; }
   Task<bool> store_last_batch();
+  bool may_fold_unseen();
   void follow_view();
   Task<bool> answer_doorbell();
   void rewind();

@@ -112,6 +112,16 @@ void a_finish_is_lost_with_its_shard(Stage& stage) {
   });
 }
 
+std::string refusal_of(Stage& stage, const archiver::Wish& wish) {
+  try {
+    read_snapshot(std::array{archiver::NamedDisk{"it", &stage.archivers[0].disk}},
+                  stage.view().geometry().cluster_id, wish, one_by_one);
+  } catch (const archiver::Refusal& error) {
+    return error.what();
+  }
+  return "";
+}
+
 // Accepts the loss of shard 0, and returns why a refill from the first archiver is refused.
 std::string refusal_of_a_refill(Stage& stage, bool both_lose_keys = false) {
   const uint64_t loss = stage.accept_loss({});
@@ -122,13 +132,7 @@ std::string refusal_of_a_refill(Stage& stage, bool both_lose_keys = false) {
   const RegionOffset words = PassWords::at(Directory(stage.view().geometry()), ShardId{1});
   wish.passes[ShardId{1}] = load<PassWords>(&copy_of(stage, 1).region()[words]);
   if (both_lose_keys) wish.views[1].losses_accepted = loss;
-  std::string refusal;
-  try {
-    read_snapshot(std::array{archiver::NamedDisk{"it", &stage.archivers[0].disk}},
-                  stage.view().geometry().cluster_id, wish, one_by_one);
-  } catch (const archiver::Refusal& error) {
-    refusal = error.what();
-  }
+  std::string refusal = refusal_of(stage, wish);
   stage.edit([&](Spec& spec) { spec.losses_settled = loss; });
   stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
   stage.ledger.history.clear();
@@ -172,6 +176,30 @@ void a_lost_trade_is_in_no_file(Stage& stage, bool both_lose_keys) {
   const std::string refusal = refusal_of_a_refill(stage, both_lose_keys);
   expect(refusal.starts_with("the files of shards [1] may end too soon"),
          "the refill says that it cannot tell, unlike in: " + refusal);
+}
+
+void a_trade_is_folded_while_no_stream_flows(Stage& stage) {
+  start_archiving(stage);
+  Trader trader(stage);
+  expect(trader.call(step(TESSERA_SYNC, "any")).status == TESSERA_OK, "the archive is whole");
+  stage.world.run_for(1s);
+  for (ArchiverProcess& archiver : stage.archivers) archiver.cut_power();
+  const bool is_turned_off = stage.world.dice.one_in(2);
+  stage.edit([&](Spec& spec) {
+    spec.archiving.prefixes = {"a", "o"};
+    if (is_turned_off) spec.archiving = {};
+  });
+  stage.world.run_for(3s);
+  expect(trader.call(count_both(key_in(stage, 1, "anchor"), key_in(stage, 1, "other"))).status == TESSERA_OK,
+         "a trade commits");
+  stage.world.run_for(10s);
+
+  archiver::Wish wish{.latest = true, .views = {stage.view(), stage.views().at(ShardId{1})}};
+  const RegionOffset words = PassWords::at(Directory(stage.view().geometry()), ShardId{1});
+  wish.passes[ShardId{1}] = load<PassWords>(&copy_of(stage, 1).region()[words]);
+  wish.views[1].losses_accepted = 1;  // As if it had lost some blocks.
+  const std::string refusal = refusal_of(stage, wish);
+  expect(refusal.find("shards [1]") != std::string::npos, "a refill refuses, unlike in: " + refusal);
 }
 
 void a_decision_is_lost_before_its_delete_is_finished(Stage& stage) {
@@ -318,6 +346,7 @@ std::vector<Story> saved_trade_stories() {
        [](Stage& stage) { traders_sleep_through_a_loss(stage, true); },
        kTwoGroups,
        {"ticket_on_an_old_view"}},
+      {"ATradeIsFoldedWhileNoStreamFlows", a_trade_is_folded_while_no_stream_flows, kTwoGroups, {}},
       {"ADecisionIsLostBeforeItsDeleteIsFinished",
        a_decision_is_lost_before_its_delete_is_finished,
        kTwoGroups,
