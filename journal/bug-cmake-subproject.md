@@ -10,4 +10,4 @@
 
 **Cost.** The game's build machine needs clang 19, and cannot cross-compile.
 
-**Test.** Both scripts.
+**Tests.** Both scripts. The first takes minutes, so CI runs `games-flags-reach-the-library` in its place.

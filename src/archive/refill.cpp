@@ -81,7 +81,8 @@ class Inquest {
   std::vector<uint32_t> find_outdated() const {
     std::vector<uint32_t> shards;
     for (const View& view : views_) {
-      if (view.awaits_restore() || (emptied_.empty() && (view.losses_settled == view.losses_accepted || view.is_refilled())))
+      if (view.awaits_restore() ||
+          (emptied_.empty() && (view.losses_settled == view.losses_accepted || view.is_refilled())))
         continue;
       const auto words = passes_.find(view.shard);
       if (words != passes_.end() && words->second.guarded == 0) continue;

@@ -80,24 +80,26 @@ void Trades::send(ClientProcess& client, Group& group, checker::Errand made, uin
                 group.keys[0].name, describe(record), message);
   };
   trace("sends", "");
-  client.submit_raw(request, [&, trace, writes, follow_ups, start = world.now(), op = request.op, lost_intents = lost_intents_,
-                              strict = expects_answers_](const tessera_result& result) {
-    errand.answer(result, steps_of(result), cluster_.ledger.tick(),
-                  {cluster_.ledger.earliest_clock_ms(), cluster_.ledger.latest_clock_ms()});
-    record = errand.record();
-    // A delete finds no value in a key that is lost, and an accepted loss in another shard can make it so.
-    if (op == TESSERA_DELETE && result.status == TESSERA_ABSENT && lost_intents_ != lost_intents &&
-        plan_.faults.disasters > 0)
-      record.accesses.front().test = Access::Test::kNone;
-    trace("ends ", result.message);
-    if (result.status != TESSERA_UNKNOWN) group.open_writes -= writes;
-    if (result.status == TESSERA_OK && errand.is_transaction() && record.writes()) ++commits_;
-    if (errand.has_request_id() && result.status > TESSERA_CONFLICT) group.to_repeat = &errand;
-    if (result.status > TESSERA_CONFLICT && !is_excused(group, result, start, strict))
-      world.fail(fmt::format("no progress: {} on {} ended with status {}: {}", describe(record),
-                             group.keys[0].name, result.status, result.message));
-    if (follow_ups > 0) send_new(client, follow_ups - 1);
-  });
+  client.submit_raw(
+      request, [&, trace, writes, follow_ups, start = world.now(), op = request.op,
+                lost_intents = lost_intents_, strict = expects_answers_](const tessera_result& result) {
+        errand.answer(result, steps_of(result), cluster_.ledger.tick(),
+                      {cluster_.ledger.earliest_clock_ms(), cluster_.ledger.latest_clock_ms()});
+        record = errand.record();
+        // A delete finds no value in a key that is lost, and an accepted loss in another shard can make it
+        // so.
+        if (op == TESSERA_DELETE && result.status == TESSERA_ABSENT && lost_intents_ != lost_intents &&
+            plan_.faults.disasters > 0)
+          record.accesses.front().test = Access::Test::kNone;
+        trace("ends ", result.message);
+        if (result.status != TESSERA_UNKNOWN) group.open_writes -= writes;
+        if (result.status == TESSERA_OK && errand.is_transaction() && record.writes()) ++commits_;
+        if (errand.has_request_id() && result.status > TESSERA_CONFLICT) group.to_repeat = &errand;
+        if (result.status > TESSERA_CONFLICT && !is_excused(group, result, start, strict))
+          world.fail(fmt::format("no progress: {} on {} ended with status {}: {}", describe(record),
+                                 group.keys[0].name, result.status, result.message));
+        if (follow_ups > 0) send_new(client, follow_ups - 1);
+      });
 }
 
 bool Trades::is_excused(const Group& group, const tessera_result& result, Duration start, bool strict) const {

@@ -51,7 +51,8 @@ class Trades {
   uint64_t commits_ = 0;
   bool expects_answers_ = false;
   uint64_t lost_intents_ = 0;
-  ProbeWatch probes_{[this](std::string_view name) { lost_intents_ += name == "lost intent replaced" ? 1 : 0; }};
+  ProbeWatch probes_{
+      [this](std::string_view name) { lost_intents_ += name == "lost intent replaced" ? 1 : 0; }};
 };
 
 }  // namespace tessera::sim
