@@ -7,7 +7,7 @@
 **Cause.** A server lost its say in the time together with its vote, so the three were a majority of five.
 
 **Fix.** A server keeps its say until an operator drains it. That alone would stop every request with an id or an expiry once half of the servers had died one after another, which a group otherwise survives.
-So most of the others are enough, if all that answer agree with the machine that asks. To be wrong then, every clock that the caller can consult must be wrong alike.
+So the others are enough, if [they all answer](bug-deaths-let-the-first-clocks-decide.md) and agree with the machine that asks. To be wrong then, every clock that the caller can consult must be wrong alike.
 
 The first version needed an answer from every voter. But a group's last dead servers keep their votes, and an independent test found that the time then stopped with every clock right. `MostServersDieAndTheRestAgree` now goes that far, and was seen to fail on that version.
 

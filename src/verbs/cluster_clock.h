@@ -3,8 +3,8 @@
 // Each memory server tells its wall clock when a connection is set up, and in a word that anyone may READ.
 // The time is known only while most of all the cluster's machines agree on it. So no minority can move it,
 // whoever answers first, is cut off or has died. Servers may die one after another, so the dead are left out
-// while all that answer agree with this machine. Between two readings the time advances with this machine's
-// monotonic clock.
+// while all the others answer, and agree with this machine. Between two readings the time advances with this
+// machine's monotonic clock.
 #pragma once
 
 #include <algorithm>
@@ -74,7 +74,7 @@ class ClusterClock {
   // The readings of the connected servers, by address.
   const std::map<std::string, Reading>& readings() const { return readings_; }
 
-  // Names all the servers that have a say, and those of them that keepers have given up for dead. An owner
+  // Names all the servers that have a say, and those of them that keepers have marked as down. An owner
   // that names none has only the estimate.
   void set_servers(Servers servers, std::set<std::string> dead = {});
   const Servers& servers() const { return servers_; }

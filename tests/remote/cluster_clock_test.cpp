@@ -69,6 +69,13 @@ TEST_P(WrongMachine, WinsNoTieAfterItHasBeenOutvoted) {
   EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
 }
 
+TEST_P(WrongMachine, WaitsForTheLivingBeforeItLeavesOutTheDead) {
+  ClusterClock clock = clock_of(7);
+  clock.set_servers(clock.servers(), {"5", "6"});
+  for (const int server : {0, 1, 2}) hear_wrong(clock, server);
+  EXPECT_FALSE(knows_time(clock));
+}
+
 TEST_P(WrongMachine, HasOneVoteForAllItsServers) {
   ClusterClock clock = clock_of(5);
   hear_right(clock, 0);

@@ -26,17 +26,22 @@ std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
 // majority.
 void Timekeeping::follow(const std::vector<const View*>& views) {
   ClusterClock::Servers servers;
+  std::set<std::string> living;
   std::set<uint32_t> groups;
   const Spec* newest = &views.front()->spec;
   for (const View* view : views) {
     if (view->spec.serial > newest->serial) newest = &view->spec;
     groups.insert(view->spec.shard_groups[view->shard]);
     for (const Member& member : view->members) {
+      if (member.up) living.insert(member.address);
       if (member.up || std::ranges::count(view->voters, member.id, &Voter::member) != 0)
         servers.emplace(member.address, member.failure_domain());
     }
   }
   std::set<std::string> dead;
+  for (const auto& [address, rack] : servers) {
+    if (!living.contains(address)) dead.insert(address);
+  }
   for (const ServerSpec& server : newest->servers) {
     if (is_leaving(server) || servers.contains(server.address)) continue;
     const bool is_dead = groups.contains(server.group);
