@@ -11,3 +11,5 @@
 **Cost.** One more reading of the clock for a key that expires.
 
 **Tests.** The story `AValueLandsAfterItsExpiry`, the mutant `expiry_at_begin`, and the script.
+
+A life now begins once its write has tested the key, so the script's put with a life of 100 ms was no longer late, and the script raised a false alarm. It now names the time at which the value expires.

@@ -31,7 +31,9 @@ int main(int, char** argv) {
     const std::string key = "offer:" + std::to_string(n);
     tessera::Client seller, admin, reader;
     if (reader.put(key, "old").status) return 2;
-    if (seller.submit(Request::put(key, "brief").expire_after(100ms)) || !seller.poll().empty()) continue;
+    // A life would begin only once the put has tested the key.
+    const int64_t end_ms = (system_clock::now().time_since_epoch() + 100ms) / 1ms;
+    if (seller.submit(Request::put(key, "brief").expire_at(end_ms)) || !seller.poll().empty()) continue;
     if (admin.submit(Request::change_expiry(key).never_expire()) || (!control && !admin.poll().empty()))
       continue;
     std::this_thread::sleep_for(300ms);
