@@ -46,6 +46,24 @@ TEST_F(ScriptsAgainstRedis, Replies) {
   }
 }
 
+// The stack grows and shrinks in the middle of a `..`.
+TEST_F(ScriptsAgainstRedis, JoinedStrings) {
+  for (size_t fields = 1; fields < 40; ++fields) {
+    compare("local function text(depth) if depth == 0 then return ARGV[1]" + repeat(" .. ',' .. depth", fields) +
+            " end return '(' .. text(depth - 1) .. ')' end\n"
+            "for depth = 0, 30 do redis.call('set', 'key', text(depth)) end");
+  }
+}
+
+TEST_F(ScriptsAgainstRedis, NumbersAndTheOrderOfKeys) {
+  for (const std::string value :
+       {"math.min('100', '60')", "(('x'):gsub('x', 100 / 2))", "tostring(tonumber('9223372036854775807') * 2)",
+        "bit.tobit(2.5) .. bit.tobit(3.5)", "tostring(tonumber('inf'))",
+        "cjson.encode({order = 1, item = 2, price = 3, player = 4, count = 5, shop = 6})"}) {
+    compare("return " + value);
+  }
+}
+
 // Each of these corrupts memory in Debian's libraries, if it reaches them.
 TEST(ScriptsAgainstLua, ItsKnownBugsAreOutOfReach) {
   const InProcess gateway({.timeout_ms = 60'000});
@@ -89,7 +107,7 @@ TEST(ScriptsUnderValgrind, TouchOnlyTheirOwnMemory) {
   const support::Ran ran =
       support::run({"valgrind", "-q", "--error-exitcode=9", stripped, "--gtest_filter=ScriptsAgainst*"});
   EXPECT_EQ(ran.code, 0) << ran;
-  EXPECT_THAT(ran.out, testing::HasSubstr("[  PASSED  ] 3 tests"));
+  EXPECT_THAT(ran.out, testing::HasSubstr("[  PASSED  ] 5 tests"));
 }
 #endif
 

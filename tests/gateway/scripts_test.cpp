@@ -235,6 +235,16 @@ TEST_F(Scripts, GarbageDoesNotPassTheLimit) {
 }
 
 #if !__has_feature(thread_sanitizer)
+// A chain of weak keys is very slow to collect in some Luas, and the garbage is made inside the gateway's own function.
+TEST_F(Scripts, CollectingHasTheSameLimit) {
+  EXPECT_THAT(eval("local following, first, text = {}, {}, ('x'):rep(1e5)\n"
+                   "local last = first\n"
+                   "for _ = 1, 150000 do local new = {}; following[last] = new; last = new end\n"
+                   "setmetatable(following, {__mode = 'k'})\n"
+                   "while true do redis.call('echo', text) end"),
+              is_error("ERR the script ran for more than"));
+}
+
 TEST_F(Scripts, CompilingHasTheSameLimit) {
   const std::string slow = "local a return a" + repeat(" or a==a", 400'000);
   EXPECT_THAT(eval(slow), is_error("ERR the script ran for more than"));
