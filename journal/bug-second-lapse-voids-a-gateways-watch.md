@@ -6,4 +6,4 @@
 
 [unwatched-crash-waits](bug-unwatched-crash-waits.md) has the same mechanism, and its entry covers this bug too.
 
-**Test.** The script.
+**Test.** The script. Its keeper's second crash often came too late, so its first run now gives that keeper too few descriptors to fail over. That run fails if a client testifies to one lapse only.
