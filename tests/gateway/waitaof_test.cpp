@@ -145,6 +145,8 @@ TEST_F(GatewayOnCluster, AppliesNoRepeatThatItCannotConfirm) {
   ASSERT_EQ(busy("INCR gems:bo"), ":1\r\n");
   connect()("SET gems:cy 0");
   ASSERT_EQ(compares("SET gems:cy 100 IFEQ 0"), "+OK\r\n");
+  const std::array claims{"SET gems:a 1 NX", "SETNX gems:b 1", "GETSET gems:c 1", "GETDEL gems:0"};
+  for (const char* claim : claims) compares(claim);
   ASSERT_EQ(waits_for_another("SET gems:other 1"), "+OK\r\n");
 
   lose_everything(cluster);
@@ -160,6 +162,7 @@ TEST_F(GatewayOnCluster, AppliesNoRepeatThatItCannotConfirm) {
   EXPECT_THAT(busy("INCR gems:bo"), is_refused);
   EXPECT_EQ(busy("INCR unarchived"), ":1\r\n");
   EXPECT_THAT(compares("SET gems:cy 105 IFEQ 5"), is_refused);
+  for (const char* claim : claims) EXPECT_THAT(compares(claim), is_refused) << claim;
 
   // This payment comes after the loss, but its caller hears of that too.
   ASSERT_EQ(waits_for_another("INCR gems:di"), ":1\r\n");

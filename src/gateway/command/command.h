@@ -40,6 +40,7 @@ struct Command {
     kUsesDatabase = 16,  // A job or a script that works on keys.
     kAccumulates = 32,   // A write that changes its keys further if it is repeated.
     kNoScript = 64,      // Scripts may not call it, although MULTI may hold it.
+    kClaims = 128,       // A write whose reply tells its caller that it was the one to get the key.
   };
 
   Bytes name;
@@ -71,6 +72,10 @@ constexpr Command reads(Bytes name, int arity, OnCell run, Join join = Join::kNo
   return {name, arity, run, 0, join};
 }
 constexpr Command writes(Bytes name, int arity, OnCell run) { return {name, arity, run, Command::kWrites}; }
+constexpr Command claims(Command command) {
+  command.flags |= Command::kClaims;
+  return command;
+}
 constexpr Command accumulates(Bytes name, int arity, OnCell run) {
   return {name, arity, run, Command::kWrites | Command::kAccumulates};
 }

@@ -15,9 +15,12 @@ constexpr const char* kNoRepeat =
 
 bool builds_on_the_value(const Call& call) {
   for (size_t i = 2; call.command->name == "set" && i < call.args.size(); ++i) {
-    if (is(call.args[i], "ifeq")) return true;
+    for (const Bytes option : {"ifeq", "ifne", "nx", "get"}) {
+      if (is(call.args[i], option)) return true;
+    }
   }
-  return call.command->has(Command::kAccumulates);
+  const bool only_reads = call.command->key_of(call.args) && !call.command->has(Command::kWrites);
+  return only_reads || call.command->has(Command::kAccumulates) || call.command->has(Command::kClaims);
 }
 
 }  // namespace
