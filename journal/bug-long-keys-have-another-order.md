@@ -6,6 +6,6 @@
 
 **Cause.** Lua 5.1 hashes only some bytes of a long string, and Redis has patched its copy to hash them all. Lua does not define the order.
 
-**Why it stays.** The hash is inside the interpreter, with no hook. The only fix is to keep a patched copy of Lua in place of Debian's, and so to do without Debian's security fixes. That has not been tried.
+**Why it stays.** The hash is inside the interpreter, with no hook, and Debian's shared library exports none of its string or table functions, so none can be replaced. Sorting keys into Redis's order afterwards cannot work, because colliding keys lie in the order of their insertion. The only fix is to keep a patched copy of Lua in place of Debian's, and so to do without Debian's security fixes. That has not been tried.
 
 **Test.** The script, which is expected to fail.

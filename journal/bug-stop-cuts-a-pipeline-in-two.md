@@ -8,6 +8,8 @@
 
 **Fix.** The short pause counts only if the client has also read all its replies. One that is still sending has not, and its timeout has not begun.
 
-**Cost.** None. The kernel tells this only of clients on the gateway's machine, and a gap straight after a pipeline's first command has no reply to judge by. Those cases remain bare resends, which `ONCE` makes safe.
+On crowded cores the script still failed in 10 of 12 runs, because a gap of 100 ms counted as a pause whatever the client had read. The same rule now holds for any gap under a second.
 
-**Tests.** `Stopping.TakesNoGapInAPipelineForAPause`, which failed before the fix, and the script.
+**Cost.** A client that reads nothing is served for a second longer. The kernel tells this only of clients on the gateway's machine, and a gap straight after a pipeline's first command has no reply to judge by. Those cases remain bare resends, which `ONCE` makes safe.
+
+**Tests.** `Stopping.TakesNoGapInAPipelineForAPause` and `TakesNoLongGapForAPauseWhileRepliesAreUnread`, which failed before their fixes, and the script.

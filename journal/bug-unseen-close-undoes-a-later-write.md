@@ -14,7 +14,7 @@
 
 **Rejected.** Holding every write's keys from its start would put a lock on the common path, and end the batching of a busy counter. Refusing a late write whose key has been written since would refuse jobs that only close their sending side.
 
-**Cost.** One `poll` for each read from a socket that brings a write, and one timer for each busy connection. A close on a thread that runs a long script holds the other threads' writes up. Where writes take over 50 ms, those of one key are batched less.
+**Cost.** One `poll` for each read from a socket that brings a write, and one timer for each busy connection. A close on a thread that runs a long script holds the other threads' writes up. Writes of one key that take over 50 ms for their size are no longer batched. For slow links see [slow-writes-of-a-counter-pile-up](bug-slow-writes-of-a-counter-pile-up.md).
 
 **What remains.** Two gateways do not know of each other. If a close never arrives, a write that its thread has not read, or that waits behind others of its pipeline, is like one that the network has delayed. A flush then holds nothing either.
 

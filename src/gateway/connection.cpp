@@ -33,6 +33,8 @@ constexpr Duration kCatchUpTime = 500ms;
 // A stopping gateway holds a command back for no longer, or its client could time out and send it to the next
 // one.
 constexpr Duration kShortPause = 10ms;
+// Between the pieces of a pipeline.
+constexpr Duration kLongestGap = 1s;
 
 constexpr unsigned kAnonymousSeconds = 10;
 // A client that reads nothing for this long loses its replies, if it holds memory that is short, or holds up
@@ -106,6 +108,8 @@ void Connection::doubt_writes(Doubt doubt, Time arrived_by) {
   // Any flush is slow.
   if (!turn.time() || (doubt == Doubt::kSlow && session_.job_key == UnsettledKeys::kEveryKey)) return;
   turn.doubt(turn.hold(), *turn.time(), doubt, [this] { return keys_of_next_write(); });
+  if (window_.in_mid_command())
+    turn.hold()->release_first(window_.started_args() / resolved_->stride(next_args()));
 }
 
 // A hold may be made early, because it applies only to commands that come kPatience after its own.
@@ -247,7 +251,7 @@ void Connection::pump() {
 // whether more follow, so a client that waits always pauses.
 void Connection::wind_down() {
   if (!stopped_at_) return;
-  const bool is_quiet = client_waits_ || (is_hurried() && in_.empty() && !awaits_pause());
+  const bool is_quiet = has_paused_ && (client_waits_ || in_.empty());
   const bool has_paused = is_quiet && answered() && out_.empty() && !session_.multi.is_under_way();
   session_.quitting |= starved_ && (has_paused || is_overdue());
   // Only a connection with a backlog gets this far. Its client is given as long again to take the refusals.
@@ -262,13 +266,14 @@ bool Connection::is_hurried() const {
 
 // A client that leaves replies unread is still sending its pipeline, and its timeout has not begun to run.
 void Connection::look_for_short_pause() {
-  if (!awaits_pause() || now() < last_arrival_ + kShortPause || !answered() || !out_.empty()) return;
-  has_paused_ = socket_->read_bytes() == socket_->sent_bytes();
+  const bool is_wanted = awaits_pause() || (stopped_at_ && client_waits_ && !has_paused_ && socket_);
+  if (!is_wanted || now() < last_arrival_ + kShortPause || !answered() || !out_.empty()) return;
+  has_paused_ = socket_->read_bytes() == socket_->sent_bytes() || now() >= last_arrival_ + kLongestGap;
   if (has_paused_) see_if_client_waits();  // The rest may have come just before it read them.
 }
 
 bool Connection::awaits_pause() const {
-  return is_hurried() && !has_paused_ && !client_waits_ && !end_of_input_ && !is_overdue();
+  return is_hurried() && !has_paused_ && !end_of_input_ && !is_overdue();
 }
 
 bool Connection::is_overdue() const {
@@ -421,6 +426,8 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   // The command is copied when it starts, or else each of its keys is in turn.
   const size_t bytes = is_queued(command) || command.join == Join::kNone ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
+  // Its client's timeout also runs while the guard holds it back.
+  if (session_.starting.fingerprint.writes && answered()) session_.channel.turn().take();
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
   const bool taken =

@@ -100,7 +100,9 @@ Task<> Worker::probe(Backend& backend) {
   Shared uncounted{shared_.settings};
   for (;; co_await sleep_for(loop_, kBetweenProbes)) {
     Channel channel(backend, uncounted, 0);
+    const Time began = loop_.now();
     const tessera_result result = co_await channel.ask(Request::get(kProbeKey));
+    if (!failed(result.status)) backend.note_probe(loop_.now() - began);
     const std::scoped_lock lock(mutex_);
     problem_ = failed(result.status) ? std::optional<std::string>(result.message) : std::nullopt;
     has_reached_store_ = has_reached_store_ || !problem_;

@@ -95,6 +95,16 @@ TEST_F(Abandoned, AFlushRemovesNoLaterWrite) {
   EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
+TEST_F(Abandoned, AFlushRemovesWhatAnEarlierWriteStores) {
+  abandon("SET stuck:a 1\r\n", 20ms);
+  RawClient later = gateway.connect();
+  later.send("FLUSHALL\r\n");
+  std::this_thread::sleep_for(100ms);
+  release_the_store();
+  EXPECT_EQ(later.reply(), kOk);
+  EXPECT_EQ(later("GET stuck:a"), kNull);
+}
+
 TEST(Flush, WaitsForAnEarlierOneNoLongerThanTheTimeout) {
   const InProcess gateway({.timeout_ms = 100});
   std::array clients{gateway.connect(), gateway.connect()};
@@ -142,6 +152,14 @@ TEST_F(UnseenClose, AnMsetThatIsStuckOnAnotherKeyGivesWay) {
   release_the_store();
   EXPECT_THAT(first.reply(), is_error("UNAVAILABLE"));
   EXPECT_EQ(later("MGET a held:b"), "*2\r\n" + bulk("100") + kNull);
+}
+
+TEST_F(UnseenClose, ALongMsetLetsGoOfTheKeysThatItHasWritten) {
+  time_out_on("MSET a 1 held:b 1" + repeat(" c 1", 300));
+  EXPECT_EQ(later("SET a 100"), kOk);
+  release_the_store();
+  EXPECT_EQ(first.reply(), kOk);
+  EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
 TEST_F(UnseenClose, AReadDoesNotWaitForASlowWrite) {

@@ -131,6 +131,16 @@ TEST_F(Stopping, TakesNoGapInAPipelineForAPause) {
   EXPECT_EQ(other.connect()("INCRBY a 0"), integer(count));
 }
 
+TEST_F(Stopping, TakesNoLongGapForAPauseWhileRepliesAreUnread) {
+  redis.send("INCR a\r\n");
+  wait_for_commands(*gateway, 1);
+  stop();
+  std::this_thread::sleep_for(3 * kShortestTimeout);
+  redis.send("INCR b\r\n");
+  EXPECT_EQ(redis.reply(), integer(1));
+  EXPECT_EQ(redis.reply(), integer(1));
+}
+
 TEST_F(Stopping, HoldsNoCommandForAsLongAsAClientsTimeout) {
   ASSERT_EQ(redis("WATCH a"), kOk);  // So no pause ends the connection.
   RawClient idle = gateway->connect();

@@ -49,7 +49,8 @@ TEST_F(ScriptsAgainstRedis, Replies) {
 // The stack grows and shrinks in the middle of a `..`.
 TEST_F(ScriptsAgainstRedis, JoinedStrings) {
   for (size_t fields = 1; fields < 40; ++fields) {
-    compare("local function text(depth) if depth == 0 then return ARGV[1]" + repeat(" .. ',' .. depth", fields) +
+    compare("local function text(depth) if depth == 0 then return ARGV[1]" +
+            repeat(" .. ',' .. depth", fields) +
             " end return '(' .. text(depth - 1) .. ')' end\n"
             "for depth = 0, 30 do redis.call('set', 'key', text(depth)) end");
   }
@@ -57,8 +58,9 @@ TEST_F(ScriptsAgainstRedis, JoinedStrings) {
 
 TEST_F(ScriptsAgainstRedis, NumbersAndTheOrderOfKeys) {
   for (const std::string value :
-       {"math.min('100', '60')", "(('x'):gsub('x', 100 / 2))", "tostring(tonumber('9223372036854775807') * 2)",
-        "bit.tobit(2.5) .. bit.tobit(3.5)", "tostring(tonumber('inf'))",
+       {"math.min('100', '60')", "(('x'):gsub('x', 100 / 2))",
+        "tostring(tonumber('9223372036854775807') * 2)", "bit.tobit(2.5) .. bit.tobit(3.5)",
+        "tostring(tonumber('inf'))",
         "cjson.encode({order = 1, item = 2, price = 3, player = 4, count = 5, shop = 6})"}) {
     compare("return " + value);
   }

@@ -235,7 +235,8 @@ TEST_F(Scripts, GarbageDoesNotPassTheLimit) {
 }
 
 #if !__has_feature(thread_sanitizer)
-// A chain of weak keys is very slow to collect in some Luas, and the garbage is made inside the gateway's own function.
+// A chain of weak keys is very slow to collect in some Luas, and the garbage is made inside the gateway's own
+// function.
 TEST_F(Scripts, CollectingHasTheSameLimit) {
   EXPECT_THAT(eval("local following, first, text = {}, {}, ('x'):rep(1e5)\n"
                    "local last = first\n"

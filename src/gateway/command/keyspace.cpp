@@ -19,8 +19,6 @@ constexpr uint32_t kMaxPageKeys = 4096;
 constexpr uint32_t kWalkedPageKeys = 1024;
 constexpr size_t kMaxPatternBytes = 1024;
 constexpr size_t kBytesPerListedKey = 64;  // In a hash set.
-// Each flush holds this, and only flushes ask for it.
-constexpr UnsettledKeys::Key kFlushes = UnsettledKeys::kEveryKey + 1;
 
 std::string pattern_argument(Bytes word) {
   if (word.size() > kMaxPatternBytes) throw Refusal("ERR a pattern may have at most 1024 bytes");
@@ -214,8 +212,10 @@ Task<> erase(std::string key, Session& session, Erased& erased) {
 Task<> erase_all(Session& session, Reply& reply) {
   Env& env = session.channel.env();
   session.job_key = UnsettledKeys::kEveryKey;
+  session.channel.turn().take();
   const Time begun_at = env.now();
-  UnsettledKeys::Hold hold(session.shared.unsettled, session.id, {kFlushes}, {.since = begun_at});
+  UnsettledKeys::Hold hold(session.shared.unsettled, session.id, {UnsettledKeys::kFlushes},
+                           {.since = begun_at});
   Walk walk(session, {}, Walk::Use::kWrites);
   Erased erased;
   while (erased.error.empty() && co_await walk.next()) {
@@ -228,7 +228,7 @@ Task<> erase_all(Session& session, Reply& reply) {
   const std::string& error = erased.error.empty() ? walk.error() : erased.error;
   // An earlier flush may be its first sending, which must not go on to delete what its client stores next.
   const Time deadline = env.now() + (error.empty() ? session.shared.settings.timeout() : 0ns);
-  while (!session.shared.unsettled.admit({&kFlushes, 1}, {session.id, begun_at})) {
+  while (!session.shared.unsettled.admit({&UnsettledKeys::kFlushes, 1}, {session.id, begun_at})) {
     if (env.now() >= deadline)
       co_return reply.error("UNKNOWN an earlier flush has not ended, and may go on to delete keys");
     co_await sleep_for(env, Channel::kRetryAfter);

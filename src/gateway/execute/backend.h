@@ -1,6 +1,8 @@
 // One thread's Tessera client, driven by that thread's loop.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <map>
 
 #include "gateway/execute/unsettled.h"
@@ -42,6 +44,10 @@ class Backend {
   // The cluster's Unix time, by which keys expire.
   int64_t time_ms() { return poll_time_ms_ ? *poll_time_ms_ : client_.time_ms(); }
 
+  // What a get takes while nothing stalls.
+  Duration round_trip() const { return std::ranges::min(probes_); }
+  void note_probe(Duration took) { probes_ = {probes_[1], probes_[2], took}; }
+
   Env& env() const { return loop_; }
   const Client& client() const { return client_; }
 
@@ -55,6 +61,7 @@ class Backend {
   Timer poll_;
   std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
   size_t scanned_keys_ = 0;              // By the scans in flight.
+  std::array<Duration, 3> probes_{};
   List<Place> line_;
   std::map<std::string, std::unique_ptr<Settling>> settling_;
   std::unique_ptr<net::Watch> watch_;

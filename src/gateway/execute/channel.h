@@ -14,7 +14,7 @@ class Channel {
   static constexpr Duration kRetryAfter = 1ms;
 
   Channel(Backend& backend, Shared& shared, uint64_t connection)
-      : backend_(backend), shared_(shared), turn_(backend.env(), shared, connection) {}
+      : backend_(backend), shared_(shared), turn_(backend, shared, connection) {}
 
   // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: see await_room(). Otherwise refusal() is the result.
   tessera_status submit(tessera_request& request, Waiter& waiter);

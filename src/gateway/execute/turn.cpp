@@ -8,6 +8,8 @@ namespace tessera::gateway {
 namespace {
 
 constexpr Duration kStuckAfter = 5 * Turn::kPatience;
+// If ordinary writes counted as slow, those of a busy key would come faster than they could take turns.
+constexpr int kRoundTripsOfABusyKey = 32;
 
 bool changes_key(const tessera_request& step) {
   return step.op == TESSERA_PUT || step.op == TESSERA_DELETE || step.op == TESSERA_UPDATE;
@@ -21,11 +23,16 @@ bool Turn::take() {
     closes_ = shared_.closes.look();
   if (!shared_.closes.have_others_seen(closes_, connection_)) return false;
   closes_ = CloseWatch::kNone;
-  if (!time_) time_ = env_.now();
+  if (!time_) time_ = backend_.env().now();
   return true;
 }
 
 Turn::Admission Turn::admit(const tessera_request& request, Time first_tried_at) {
+  // The walk of a flush must find the keys that earlier writes may yet store.
+  if (request.op == TESSERA_SCAN && has_looked_ && !has_begun_) {
+    has_begun_ = take() && !shared_.unsettled.holds_any_before(*time_);
+    if (!has_begun_) return Admission::kLater;
+  }
   if (request.op == TESSERA_SCAN || request.op == TESSERA_SYNC) return Admission::kGranted;
   const auto steps =
       request.step_count > 0 ? std::span(request.steps, request.step_count) : std::span(&request, 1);
@@ -52,13 +59,14 @@ void Turn::end() {
 void Turn::doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doubt,
                  const std::function<UnsettledKeys::Keys()>& keys) const {
   const bool has_left = doubt == Doubt::kLeft;
-  const UnsettledKeys::Terms terms{.since = has_left ? time : time + kPatience, .bars_reads = has_left};
+  const Duration patience = std::max(kPatience, kRoundTripsOfABusyKey * backend_.round_trip());
+  const UnsettledKeys::Terms terms{.since = has_left ? time : time + patience, .bars_reads = has_left};
   if (!hold) hold.emplace(shared_.unsettled, connection_, keys(), terms);
   hold->tighten(terms);
 }
 
 void Turn::yield_if_stuck(UnsettledKeys::Keys awaited) {
-  if (hold_ && hold_->key_count() > 1 && !has_begun_ && env_.now() >= *time_ + kStuckAfter)
+  if (hold_ && hold_->key_count() > 1 && !has_begun_ && backend_.env().now() >= *time_ + kStuckAfter)
     hold_->yield_all_but(std::move(awaited));
 }
 

@@ -4,13 +4,14 @@
 // undone. So a write waits for each earlier one of its keys whose client may have given up.
 #pragma once
 
+#include "gateway/execute/backend.h"
 #include "gateway/shared.h"
 
 namespace tessera::gateway {
 
 // Why a write's client may have given up.
 enum class Doubt : uint8_t {
-  kSlow,  // The write has taken kPatience, and a close may be late or never come.
+  kSlow,  // The write has taken kPatience and many round trips, and a close may be late or never come.
   kLeft,  // Reads wait too, or the client would miss the write and send it again.
 };
 
@@ -22,7 +23,8 @@ class Turn {
 
   enum class Admission : uint8_t { kGranted, kLater, kOvertaken };
 
-  Turn(Env& env, Shared& shared, uint64_t connection) : env_(env), shared_(shared), connection_(connection) {}
+  Turn(const Backend& backend, Shared& shared, uint64_t connection)
+      : backend_(backend), shared_(shared), connection_(connection) {}
 
   // The connection has received more bytes.
   void note_arrival() { has_new_input_ = true; }
@@ -35,7 +37,7 @@ class Turn {
   void end();
 
   std::optional<UnsettledKeys::Hold>& hold() { return hold_; }
-  size_t held_bytes() const { return hold_ ? hold_->key_count() * sizeof(UnsettledKeys::Key) : 0; }
+  size_t held_bytes() const { return hold_ ? hold_->held_bytes() : 0; }
   // Makes or tightens the hold of a write that had its turn at that time.
   void doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doubt,
              const std::function<UnsettledKeys::Keys()>& keys) const;
@@ -43,7 +45,7 @@ class Turn {
   void yield_if_stuck(UnsettledKeys::Keys awaited);
 
  private:
-  Env& env_;
+  const Backend& backend_;
   Shared& shared_;
   const uint64_t connection_;
   bool has_new_input_ = false;

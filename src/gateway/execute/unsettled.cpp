@@ -1,6 +1,7 @@
 #include "gateway/execute/unsettled.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tessera::gateway {
 namespace {
@@ -9,8 +10,10 @@ constexpr size_t kMostListedKeys = 256;
 
 }  // namespace
 
-UnsettledKeys::Hold::Hold(UnsettledKeys& all, uint64_t connection, Keys keys, Terms terms)
-    : all_(all), connection_(connection), keys_(std::move(keys)), terms_(terms) {
+UnsettledKeys::Hold::Hold(UnsettledKeys& all, uint64_t connection, const Keys& keys, Terms terms)
+    : all_(all), connection_(connection), terms_(terms) {
+  keys_.reserve(keys.size());
+  for (const Key key : keys) keys_.emplace_back(key, keys_.size());
   std::ranges::sort(keys_);
   const std::scoped_lock lock(all_.mutex_);
   enter();
@@ -23,17 +26,22 @@ UnsettledKeys::Hold::~Hold() {
   --all_.count_;
 }
 
+bool UnsettledKeys::Hold::has(Key key) const {
+  const auto found = std::ranges::lower_bound(keys_, std::pair(key, released_.load()));
+  return found != keys_.end() && found->first == key;
+}
+
 void UnsettledKeys::Hold::enter() {
   if (keys_.size() > kMostListedKeys) {
     all_.large_.insert(this);
   } else {
-    for (const Key key : keys_) all_.by_key_.emplace(key, terms_.since, this);
+    for (const Key key : std::views::keys(keys_)) all_.by_key_.emplace(key, terms_.since, this);
   }
 }
 
 void UnsettledKeys::Hold::withdraw() {
   if (all_.large_.erase(this) > 0) return;
-  for (const Key key : keys_) all_.by_key_.erase({key, terms_.since, this});
+  for (const Key key : std::views::keys(keys_)) all_.by_key_.erase({key, terms_.since, this});
 }
 
 void UnsettledKeys::Hold::tighten(Terms terms) {
@@ -60,7 +68,8 @@ bool UnsettledKeys::admit(std::span<const Key> keys, const Asker& asker) {
   const std::scoped_lock lock(mutex_);
   std::vector<Hold*> yielding;
   const auto passes = [&](Hold& hold, Key key) {
-    if (hold.connection_ == asker.connection || hold.terms_.since >= asker.turn || hold.is_overtaken_)
+    if (hold.connection_ == asker.connection || hold.terms_.since >= asker.turn || hold.is_overtaken_ ||
+        !hold.has(key))
       return true;
     if (!asker.writes && !hold.terms_.bars_reads) return true;
     yielding.push_back(&hold);
@@ -70,14 +79,20 @@ bool UnsettledKeys::admit(std::span<const Key> keys, const Asker& asker) {
     const auto end = by_key_.lower_bound({key, asker.turn, nullptr});
     return std::all_of(by_key_.lower_bound({key, Time::min(), nullptr}), end,
                        [&](const auto& each) { return passes(*std::get<Hold*>(each), key); }) &&
-           std::ranges::all_of(large_, [&](Hold* hold) {
-             return !std::ranges::binary_search(hold->keys_, key) || passes(*hold, key);
-           });
+           std::ranges::all_of(large_, [&](Hold* hold) { return passes(*hold, key); });
   };
   if (!asked_.empty() || !std::ranges::all_of(keys, is_free) || (asker.writes && !is_free(kEveryKey)))
     return false;
   for (Hold* hold : yielding) hold->is_overtaken_ = true;
   return true;
+}
+
+bool UnsettledKeys::holds_any_before(Time turn) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_earlier = [&](const Hold* hold) { return hold->terms_.since < turn; };
+  return std::ranges::any_of(large_, is_earlier) ||
+         std::any_of(by_key_.lower_bound({kFlushes + 1, Time::min(), nullptr}), by_key_.end(),
+                     [&](const auto& each) { return is_earlier(std::get<Hold*>(each)); });
 }
 
 void UnsettledKeys::ask_all_threads() {

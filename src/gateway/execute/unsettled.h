@@ -23,6 +23,8 @@ class UnsettledKeys {
   using Keys = std::vector<Key>;
   // A hold of this is one of all keys, against writes.
   static constexpr Key kEveryKey = 0;
+  // Each flush holds this, and only flushes ask for it.
+  static constexpr Key kFlushes = 1;
   static Key key_of(Bytes key) { return std::hash<Bytes>()(key); }
 
   // A command waits only for other connections' holds from before its turn. No hold is from before the turn
@@ -37,15 +39,18 @@ class UnsettledKeys {
   // For one thread.
   class Hold {
    public:
-    Hold(UnsettledKeys& all, uint64_t connection, Keys keys, Terms terms);
+    Hold(UnsettledKeys& all, uint64_t connection, const Keys& keys, Terms terms);
     Hold(const Hold&) = delete;
     Hold& operator=(const Hold&) = delete;
     ~Hold();
 
     const Terms& terms() const { return terms_; }
     size_t key_count() const { return keys_.size(); }
+    size_t held_bytes() const { return std::span(keys_).size_bytes(); }
     // Takes on whichever of the terms are stricter.
     void tighten(Terms terms);
+    // In the order in which it was given them.
+    void release_first(size_t keys) { released_ = keys; }
     // Lets later commands on its other keys pass. Its own write must not have begun.
     void yield_all_but(Keys kept);
     // Ends that. Returns false if one has passed, and then its own write must never begin.
@@ -54,12 +59,14 @@ class UnsettledKeys {
    private:
     friend UnsettledKeys;
 
+    bool has(Key key) const;
     void enter();
     void withdraw();
 
     UnsettledKeys& all_;
     const uint64_t connection_;
-    Keys keys_;  // Sorted.
+    std::vector<std::pair<Key, size_t>> keys_;  // With their places, and sorted.
+    std::atomic<size_t> released_ = 0;
     Terms terms_;
     std::optional<Keys> kept_;
     bool is_overtaken_ = false;
@@ -74,6 +81,8 @@ class UnsettledKeys {
   bool empty() const { return count_ == 0; }
   // Whether a request may go to the library now. If so, it has overtaken the holds that yield to it.
   bool admit(std::span<const Key> keys, const Asker& asker);
+  // Whether any write but a flush holds a key.
+  bool holds_any_before(Time turn);
 
   // A resend can get UNKNOWN before its first sending's thread has seen that client leave. So every thread is
   // asked to add the keys of such writes as it has in flight, and any key counts as unsettled until all have

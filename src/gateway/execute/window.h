@@ -84,6 +84,8 @@ class Window {
   bool start(const Command& command, Args args);
   // Whether start() has begun a command and has not taken it yet. It must then be given that command again.
   bool in_mid_command() const { return next_arg_ > 0 || several_keys_; }
+  // Of that command. Those keys are in flight, or done.
+  size_t started_args() const { return next_arg_; }
   // Moves the replies that are due to `out`. Call it first after each wake.
   void retire(Output& out);
   // Asks whether a read's key has changed. Returns false if that has to wait for the next wake.
