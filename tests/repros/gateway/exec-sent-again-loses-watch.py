@@ -18,7 +18,6 @@ does spoil it (:83). The manual says nothing of a watch that TRYAGAIN has ended.
 
 import os
 import signal
-import subprocess
 import sys
 import time
 
@@ -51,8 +50,6 @@ with Cluster(memory="256MiB", shards=1) as cluster:
             os.kill(pid, signal.SIGCONT)
         if not try_again(first):
             sys.exit("the first EXEC did not get TRYAGAIN")
-        # After such a gap, the keepers wait for the silent home.
-        subprocess.run(cluster.command("start", home, dir=cluster.dir), stdout=subprocess.DEVNULL, check=True)
     until(
         lambda: bob.all([("WATCH", "sword"), ("GET", "sword")]) == ["OK", b"unsold"],
         15,

@@ -37,6 +37,7 @@ class LateOrder(ByHand):
         shard = self.status()["shards"][0]
         at = {address: self.processes[server] for server, address in self.addresses.items()}
         home, standby = at[shard["home"]], at[shard["standbys"][0]]
+        self.gateway()  # It keeps the standby in view, so that the shard can do without its dead home.
         first = self.game()
         for process in (*(self.processes[keeper] for keeper in self.keepers), standby):
             process.send_signal(signal.SIGSTOP)

@@ -6,6 +6,7 @@
 #include "format/vote_only.h"
 #include "keeper/space/placement.h"
 #include "sim/stories.h"
+#include "sim/watching.h"
 
 namespace tessera::sim {
 namespace {
@@ -301,6 +302,7 @@ void a_keeper_wakes_with_a_commit_that_the_recovery_did_not_see(Stage& stage) {
 }
 
 void a_keeper_dies_with_a_view_in_which_most_are_down(Stage& stage) {
+  add_a_watching_client(stage);
   stage.must_reach("fenced");
   stage.put_some();
   ServerProcess& standby = stage.standby();
@@ -313,8 +315,6 @@ void a_keeper_dies_with_a_view_in_which_most_are_down(Stage& stage) {
   stage.replace_keeper();
   stage.etcd.restore(disk);
   standby.lose_power();
-  stage.vouch_for_death_of(
-      standby);  // No keeper has had the home in view, so the standby's log would be awaited.
   stage.until_failover();
 }
 
@@ -557,6 +557,7 @@ void a_drained_server_is_the_only_spare(Stage& stage) {
 }
 
 void a_keeper_dies_before_the_servers_hear_that_one_is_back(Stage& stage) {
+  add_a_watching_client(stage);
   stage.must_reach("replayed");
   ServerProcess& flapping = *stage.bystanders().front();
   const uint32_t member = stage.view().member_at(flapping.role.address)->id;
@@ -569,8 +570,6 @@ void a_keeper_dies_before_the_servers_hear_that_one_is_back(Stage& stage) {
   stage.await_status("it can lose a server",
                      [](const ClusterStatus& status) { return status.can_lose == 1; });
   stage.home().lose_power();
-  stage.vouch_for_death_of(
-      stage.home());  // No keeper has had the standby in view, so the home's log would be awaited.
   stage.add_keeper();
   stage.until_failover();
 }

@@ -2,6 +2,7 @@
 
 #include "format/archive.h"
 #include "sim/stories.h"
+#include "sim/watching.h"
 
 namespace tessera::sim {
 namespace {
@@ -371,7 +372,10 @@ void expect_service_without(Stage& stage, const std::vector<ServerProcess*>& los
 }
 
 // There are two shards, so one would fall to the dead keeper whichever of them is listed first.
+// A client's word on the standby takes longer to reach the keeper than the operator's on the home.
+template <bool kWithAnOperator>
 void a_keeper_restarts_while_etcd_is_down(Stage& stage) {
+  if (!kWithAnOperator) add_a_watching_client(stage);
   stage.put_some();
   ServerProcess& home = stage.home();
   stage.etcd.machine().pause();
@@ -380,9 +384,9 @@ void a_keeper_restarts_while_etcd_is_down(Stage& stage) {
   stage.world.run_for(2s);
   stage.etcd.machine().resume();
   stage.etcd.restart_leases();
-  stage.vouch_for_death_of(home);
+  if (kWithAnOperator) stage.vouch_for_death_of(home);
   stage.keeper().start();
-  expect_service_without(stage, {&home}, 500ms);
+  expect_service_without(stage, {&home}, kWithAnOperator ? 500ms : 2500ms);
 }
 
 void two_keepers_have_one_name(Stage& stage) {
@@ -682,7 +686,11 @@ std::vector<Story> wait_stories() {
       {"AKeeperDiesWithTheHome", a_keeper_dies_with_the_home, {.shards = 2}, {}},
       {"OneKeeperAloneSuspectsAServer", one_keeper_alone_suspects_a_server, {.shards = 2}, {}},
       {"KeepersNoteAServerThroughASlowEtcd", keepers_note_a_server_through_a_slow_etcd, {.shards = 2}, {}},
-      {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
+      {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down<true>, {.shards = 2}, {}},
+      {"AKeeperRestartsWhileEtcdIsDownAndAClientWatches",
+       a_keeper_restarts_while_etcd_is_down<false>,
+       {.shards = 2},
+       {}},
       {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
       {"AKeeperIsHeardByEtcdButGetsNoReplies",
        a_keeper_is_heard_by_etcd_but_gets_no_replies,

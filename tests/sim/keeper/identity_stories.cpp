@@ -3,6 +3,7 @@
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
+#include "sim/watching.h"
 
 namespace tessera::sim {
 namespace {
@@ -295,6 +296,7 @@ void a_given_up_group_returns_to_an_idle_client(Stage& stage) { given_up_group_r
 // ---- Voters ----
 
 void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
+  add_a_watching_client(stage);
   stage.must_reach("no quorum of voters");
   ClientProcess& east = stage.client("sword");
   const Etcd::Disk backup = stage.etcd.disk();
@@ -315,7 +317,6 @@ void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
   stage.etcd.restore(backup);
   for (ServerProcess* server : few) server->machine.pause();
   stage.world.run_for(6s);
-  stage.vouch_for_death_of(*few.front());  // The keeper was away for too long to do without its log unasked.
   stage.get(stage.client(), "sword");
 }
 

@@ -1,13 +1,13 @@
 // A server crashes while no keeper has the others in view.
 #include "sim/stories.h"
+#include "sim/watching.h"
 
 namespace tessera::sim {
 namespace {
 
-// As a gateway does.
 void keep_asking(Stage& stage, ClientProcess& client, Duration duration) {
-  for (const Duration end = stage.world.now() + duration; stage.world.now() < end; stage.world.run_for(250ms))
-    stage.start(client, {.key = "gold", .timeout = 200ms});
+  ask_in_the_background(stage, client, duration);
+  stage.world.run_for(duration);
 }
 
 void a_copy_dies_while_only_a_client_watches(Stage& stage) {
