@@ -34,6 +34,8 @@ constexpr Duration kLongestAfterLag = 16min;
 constexpr Duration kLastingLag = 2s;
 // A link to etcd is measured with or without shards. While a keeper stays out, no other can yield to it.
 constexpr Duration kAfterEtcdLag = 5s;
+// A rebuild that needs a server with a lossy link is slow.
+constexpr Duration kAfterNeed = 1min;
 // A full link delays the servers too, so a lag of etcd that is over so many times theirs has another cause.
 constexpr int kEtcdLagOnAFullLink = 4;
 
@@ -191,6 +193,21 @@ class Keeper::Impl {
     }
     suspects_ = prober_.suspects();
     suspects_.insert(large_prober_.suspects().begin(), large_prober_.suspects().end());
+    if (board_.take_need()) needs_all_until_ = env_.now() + kAfterNeed;
+    for (const std::string& address : prober_.lossy()) {
+      if (can_do_without(spec, address)) suspects_.try_emplace(address);
+      if (!told_lossy_.contains(address)) host_.log(Severity::kWarning, address + " loses many packets");
+    }
+    told_lossy_ = prober_.lossy();
+  }
+
+  // A server that answers late is better than one loss too many.
+  bool can_do_without(const Spec& spec, const std::string& address) const {
+    const auto is_out = [&, group = spec.find(address)->group](const ServerSpec& server) {
+      return server.group == group && suspects_.contains(server.address);
+    };
+    return env_.now() >= needs_all_until_ &&
+           std::cmp_less(std::ranges::count_if(spec.servers, is_out), spec.geometry.m);
   }
 
   // See Heartbeat::blind_to.
@@ -291,6 +308,8 @@ class Keeper::Impl {
         .etcd_has_spec = etcd_.has_spec(),
         .doubted = etcd_.doubted(),
         .leads = workers_.contains(ShardId{0}) && !workers_.at(ShardId{0}).tenure.relieved,
+        .suspects_a_lossy_server = std::ranges::any_of(
+            prober_.lossy(), [&](const std::string& address) { return suspects_.contains(address); }),
         .keepers_suffice =
             most_workers_ + pulses_->shards_that_others_can_take(Fitness::kFit) >= spec.shards(),
         .traces = traces_};
@@ -386,9 +405,11 @@ class Keeper::Impl {
   uint64_t cluster_id_ = 0;
   // The spec's serial and the prober's findings, as they were last acted on.
   std::tuple<uint64_t, Duration, decltype(suspects_)> watched_;
+  std::set<std::string> told_lossy_;
   Time judged_at_;
   Time woke_at_;
   Time short_until_;
+  Time needs_all_until_;
   Time lags_until_;
   Time etcd_lags_until_;
   Duration after_lag_ = kAfterLag / 2;

@@ -92,6 +92,9 @@ class Worker final : public KeeperHost::Running {
       scheduler_.emplace(owner_);
       co_return env_.now();
     }
+    if (const HealthBoard& board = owner_.context().board;
+        board.read()->suspects_a_lossy_server && lacks_data(next))
+      board.note_need();
     co_await save_segments(next);
     const HashSlice slice = next.slice();
     co_await follow(std::move(next));
@@ -130,6 +133,12 @@ class Worker final : public KeeperHost::Running {
   void tell_of_hold() {
     tenure_.holds = (scheduler_ && !owner_.deposed() && owner_.servers().holds_most_voters()) ||
                     std::ranges::any_of(wards_, [](const Worker& ward) { return ward.tenure_.holds.load(); });
+  }
+
+  bool lacks_data(const View& view) {
+    return is_stranded(view) || std::ranges::any_of(scheduler_->segments().all(), [&](const auto& entry) {
+             return !entry.second.given_up && !view.can_decode(entry.second.segment);
+           });
   }
 
   // Only etcd can give the child its own keeper. Until then the one that has made it keeps it.

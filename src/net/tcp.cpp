@@ -92,12 +92,11 @@ class TcpStream final : public Stream, Poller::Handler {
   Path path(Side side) const override { return socket_ ? socket_->path(side) : Path{}; }
 
   std::optional<Duration> network_round_trip() const override {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    if (!socket_ || ::getsockopt(socket_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
-      return std::nullopt;
-    return info.tcpi_rtt == 0 ? std::nullopt : std::optional<Duration>(info.tcpi_rtt * 1us);
+    const uint32_t rtt_us = info().tcpi_rtt;
+    return rtt_us == 0 ? std::nullopt : std::optional<Duration>(rtt_us * 1us);
   }
+
+  uint32_t resent_packets() const override { return info().tcpi_total_retrans; }
 
   void encrypt(Side side, Bytes key) override {
     if (socket_) socket_->encrypt(side, key);
@@ -115,6 +114,14 @@ class TcpStream final : public Stream, Poller::Handler {
   // While a name has more addresses to try, a failure to connect is kept from the owner.
   bool usable() const { return socket_ && untried_.empty(); }
   Tls* tls() const { return socket_ ? socket_->tls() : nullptr; }
+
+  // All zero if the kernel does not tell.
+  tcp_info info() const {
+    tcp_info told{};
+    socklen_t size = sizeof told;
+    if (socket_) ::getsockopt(socket_->fd(), IPPROTO_TCP, TCP_INFO, &told, &size);
+    return told;
+  }
 
   // `error` is reported if no address is left.
   void dial_next(StreamError error) {

@@ -68,6 +68,8 @@ class Stream : public Channel {
   virtual void set_reading(bool reading) = 0;
   // The network's round trip as the kernel has measured it, which leaves out any queue in the peer's process.
   virtual std::optional<Duration> network_round_trip() const { return std::nullopt; }
+  // How many packets the kernel has had to send again.
+  virtual uint32_t resent_packets() const { return 0; }
 };
 
 // Never called from inside a call on the Env or the Stream.

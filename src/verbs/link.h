@@ -175,6 +175,7 @@ class Link final : StreamEvents, public ListHook {
   Duration round_trip(Time now) const { return std::max(round_trip_, is_awaited() ? now - heard_at_ : 0ns); }
   // The quickest that the server has lately answered a message.
   Duration quickest_reply() const { return quickest_reply_.get(); }
+  uint32_t resent_packets() const { return stream_ ? stream_->resent_packets() : 0; }
   // The latest message that has been answered in full.
   struct Exchange {
     Time sent;

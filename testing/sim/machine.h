@@ -94,6 +94,7 @@ class Machine {
 
   Duration link_delay{};           // Added to all that it sends or receives.
   uint64_t link_bytes_per_ms = 0;  // Each way, with one queue for all its connections. 0 is no limit.
+  uint32_t loss_percent = 0;       // Of its packets, each way.
   Duration sends_until{};
   Duration receives_until{};
   Duration etcd_delay{};  // Added to each of its calls of etcd.

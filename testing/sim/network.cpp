@@ -41,6 +41,7 @@ class Endpoint final : public Pollable, Alarm {
   const Thread* thread() const { return thread_; }
   const Machine& sender() const { return peer_.machine_; }
   bool is_open() const { return events_ != nullptr; }
+  uint32_t resent_packets() const { return resent_packets_; }
   bool awaits_bytes() const { return !parcels_.empty(); }
 
  private:
@@ -71,6 +72,7 @@ class Endpoint final : public Pollable, Alarm {
   size_t taken_ = 0;
   size_t received_ = 0;
   size_t arrived_ = 0;
+  uint32_t resent_packets_ = 0;
   Duration not_before_{};
   StreamError error_ = StreamError::kNone;
   bool scheduled_ = false;  // Or held by a block.
@@ -109,6 +111,7 @@ class EndpointStream final : public Stream {
   Transfer send(std::span<const Bytes> pieces) override { return end_.send(pieces); }
   Transfer receive(MutableBytes into) override { return end_.receive(into); }
   void set_reading(bool reading) override { end_.set_reading(reading); }
+  uint32_t resent_packets() const override { return end_.resent_packets(); }
   // The simulated network has no strangers, so every connection counts as direct and on loopback.
   Path path(Side /*side*/) const override { return {.name = "simulated", .loopback = true}; }
   void encrypt(Side /*side*/, Bytes /*key*/) override { TESSERA_CHECK(false, "a simulated stream is plain"); }
@@ -201,6 +204,13 @@ void Endpoint::expect(Kind kind, size_t bytes, Duration extra_delay) {
   };
   delay += std::max(queue(sender(), peer_.machine_.sends_until), queue(machine_, machine_.receives_until));
   if (world_.dice.one_in(weather.lag_odds)) delay += world_.dice.any_scale(weather.latency, weather.lag);
+  const uint32_t loss_percent = machine().loss_percent + sender().loss_percent;
+  for (Duration wait = 50ms; loss_percent > 0 && world_.dice.below(100) < loss_percent; wait *= 2) {
+    delay += wait;
+    // A reply also acknowledges its request, so both ends send again.
+    ++resent_packets_;
+    ++peer_.resent_packets_;
+  }
   parcels_.push_back({world_.now() + delay, bytes, kind});
   if (!scheduled_) schedule(parcels_.front().due);
 }

@@ -36,8 +36,9 @@ struct ClusterHealth {
   bool doubted = false;  // etcd is known to have gone back, and has yet to be recovered.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
-  bool keepers_suffice = true;     // Their descriptors allow a worker for each shard of the spec.
-  std::shared_ptr<Traces> traces;  // Null outside a keeper.
+  bool suspects_a_lossy_server = false;  // It answers, so it can be had back. See HealthBoard::note_need().
+  bool keepers_suffice = true;           // Their descriptors allow a worker for each shard of the spec.
+  std::shared_ptr<Traces> traces;        // Null outside a keeper.
 };
 
 class HealthBoard {
@@ -58,6 +59,10 @@ class HealthBoard {
   // A worker could not open a connection for lack of a descriptor.
   void note_shortage() const { shortage_ = true; }
   bool take_shortage() { return shortage_.exchange(false); }
+
+  // A shard lacks data that a server which is down may have.
+  void note_need() const { need_ = true; }
+  bool take_need() { return need_.exchange(false); }
 
   // A worker holds the result for as long as a planned change pauses its shard. Null once the keeper is
   // leaving.
@@ -98,6 +103,7 @@ class HealthBoard {
   mutable std::vector<std::weak_ptr<Pace>> failovers_;
   mutable Standings standings_;
   mutable std::atomic<bool> shortage_ = false;
+  mutable std::atomic<bool> need_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;
 };

@@ -16,6 +16,7 @@ constexpr Duration kMostLag = 250ms;
 // A large probe takes this long on an idle link of 15 Mbit/s.
 constexpr Duration kLeastLaggard = 10ms;
 constexpr int kTimesTheLag = 8;
+constexpr Duration kBetweenTrialProbes = 10ms;
 constexpr size_t kJumboFrameBytes = 9216;
 
 // It changes nothing, since the server may belong to another cluster.
@@ -42,6 +43,7 @@ void Prober::watch(const std::vector<std::string>& addresses, Duration silence) 
   silence_ = silence;
   std::erase_if(watches_, [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
   for (const std::string& address : addresses) watches_.try_emplace(address);
+  loss_.watch(addresses);
   judge();
   if (!tasks_.empty()) return;
   tasks_.spawn(run());
@@ -115,8 +117,11 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
   const bool was_suspect = suspects_.contains(address);
   if (answered) {
     watch.took = std::max(watch.silent_for, env_.now() - began);
+    if (size_ == Size::kEmpty && !TESSERA_MUTANT(any_answer_will_do)) note_resends(address, watch);
     note_answer(watch, link);
     if (was_suspect) judge();
+    if (loss_.is_on_trial(address, clock_.now()) && !std::exchange(watch.is_on_trial, true))
+      co_await hold_trial(address, link);
     co_return;
   }
   watch.fault = link->fault();
@@ -126,7 +131,29 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
   if (was_open && link->fault() == Link::Fault::kBroken) dial(address, watch);
 }
 
+void Prober::note_resends(const std::string& address, Watch& watch) {
+  const uint32_t before = std::exchange(watch.resent_packets, watch.links.front()->resent_packets());
+  if (loss_.note(address, watch.resent_packets > before, clock_.now())) changed_();
+}
+
+// The usual probes are too few to tell a lossy link from bad luck in time. These say nothing of silence.
+Task<> Prober::hold_trial(std::string address, std::shared_ptr<Link> link) {
+  for (bool goes_on = true; goes_on;) {
+    Round round;
+    round.ping(*link);
+    co_await round;
+    co_await sleep_for(env_, kBetweenTrialProbes);
+    const auto found = watches_.find(address);
+    if (found == watches_.end()) co_return;
+    Watch& watch = found->second;
+    goes_on = link->open() && !watch.links.empty() && watch.links.front() == link;
+    if (goes_on) note_resends(address, watch);
+    watch.is_on_trial = goes_on = goes_on && loss_.is_on_trial(address, clock_.now());
+  }
+}
+
 void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
+  if (link != watch.links.front()) watch.resent_packets = link->resent_packets();
   const bool was_delay = watch.silent_for < patience_ && !watch.refused;
   if (was_delay &&
       (watch.silent_for >= watch.longest_delay || clock_.now() - watch.delayed_at > kDelaysRemembered)) {

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "keeper/membership/awake_clock.h"
+#include "keeper/membership/packet_loss.h"
 #include "verbs/link.h"
 
 namespace tessera {
@@ -29,12 +30,14 @@ class Prober {
     kLarge,
   };
 
-  // `changed` is called when suspects() or patience() has.
+  // `changed` is called when suspects(), lossy() or patience() has.
   Prober(Env& env, Secret secret, Size size, std::function<void()> changed);
 
   // `silence` is how long a server may leave a probe unanswered, while the other servers are quick.
   void watch(const std::vector<std::string>& addresses, Duration silence);
   const std::map<std::string, Suspicion>& suspects() const { return suspects_; }
+  // The servers whose links lose many packets. Only empty probes look for that.
+  const std::set<std::string>& lossy() const { return loss_.lossy(); }
   // Whether it cannot judge some server, because it can open no connection.
   bool lacks_descriptors() const;
   // That time, as stretched for the present state of the network.
@@ -49,6 +52,8 @@ class Prober {
   struct Watch {
     std::vector<std::shared_ptr<Link>> links;  // The one that last answered, then those dialed since.
     uint64_t incarnation = 0;                  // Of the server that last answered.
+    uint32_t resent_packets = 0;               // On that link, as of its answer.
+    bool is_on_trial = false;
     bool awaits_answer = false;
     bool refused = false;
     LinkFault fault = LinkFault::kNone;  // Why the last probe failed.
@@ -65,6 +70,8 @@ class Prober {
   Task<> probe(std::string address, std::shared_ptr<Link> link);
   void dial(const std::string& address, Watch& watch);
   void note_answer(Watch& watch, const std::shared_ptr<Link>& link);
+  void note_resends(const std::string& address, Watch& watch);
+  Task<> hold_trial(std::string address, std::shared_ptr<Link> link);
   void judge();
   void measure_lag();
   Duration interval() const {
@@ -82,6 +89,7 @@ class Prober {
   Duration lag_{0};
   std::map<std::string, Watch> watches_;
   std::map<std::string, Suspicion> suspects_;
+  PacketLoss loss_;
   Scope tasks_;
 };
 

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A home whose link loses many packets is replaced, as a silent one is, before requests wait for 10 s.
 
 The home's link loses 30% of its packets each way for up to five minutes. The control loses them all.
 
-The prober dials again at every tick while a probe is late, and one of those connections soon gets through. So
-the server does not stay silent for the keepers, while the clients' connections back off for seconds.
+Such a server answers enough probes not to count as silent, while clients' connections back off for seconds.
 """
 
 import subprocess

@@ -466,6 +466,66 @@ void add_a_second_keeper(Stage& stage) {
   stage.world.run_for(9s + (stage.world.dice.one_in(2) ? 130ms : 0ms));
 }
 
+// Keepers are patient here, so that no run of lost packets passes for silence.
+ServerProcess& drop_a_lossy_home(Stage& stage) {
+  add_a_second_keeper(stage);
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
+  stage.world.run_for(1s);
+  ServerProcess& home = stage.home();
+  const uint32_t member = stage.view().copies.front().member;
+  home.machine.loss_percent = 30;
+  expect(stage.world.run_until([&] { return !stage.view().is_up(member) && stage.view().active; }, 9s),
+         "it is failed over");
+  return home;
+}
+
+void the_homes_link_loses_many_packets(Stage& stage) {
+  ServerProcess& lossy = drop_a_lossy_home(stage);
+  const auto is_up = [&] { return stage.view().member_at(lossy.role.address)->up; };
+  expect(!stage.world.run_until(is_up, 10s), "it stays down");
+  lossy.machine.loss_percent = 0;
+  stage.await("it is back", is_up, 15s);
+}
+
+void a_server_dies_beside_one_that_loses_packets(Stage& stage) {
+  ServerProcess& lossy = drop_a_lossy_home(stage);
+  stage.bystanders().back()->kill();
+  stage.await("the group takes it back", [&] { return stage.view().member_at(lossy.role.address)->up; });
+  lossy.machine.loss_percent = 0;
+}
+
+void the_last_copy_of_an_index_loses_packets(Stage& stage) {
+  stage.put_some();
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
+  stage.world.run_for(1s);
+  ServerProcess& lossy = stage.home();
+  ServerProcess& standby = stage.standby();
+  const uint32_t member = stage.view().copies.front().member;
+  lossy.machine.loss_percent = 30;
+  stage.await("it is dropped", [&] { return !stage.view().is_up(member); });
+  standby.kill();
+  standby.start();
+  stage.await("the shard takes it back", [&] { return stage.view().is_up(member); }, 20s);
+  lossy.machine.loss_percent = 0;
+  stage.await_whole();
+}
+
+template <bool kOfTheKeepers>
+void a_loss_of_packets_drops_no_server(Stage& stage) {
+  add_a_second_keeper(stage);
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
+  stage.world.run_for(1s);
+  const auto lose = [&](bool loses) {
+    for (KeeperProcess& keeper : stage.keepers) keeper.machine.loss_percent = loses && kOfTheKeepers ? 15 : 0;
+    stage.home().machine.loss_percent = loses && !kOfTheKeepers ? 2 : 0;
+  };
+  expect_every_server_to_stay_up(stage);
+  lose(true);
+  stage.world.run_for(15s);
+  lose(false);
+  stage.on_view = nullptr;
+}
+
 void all_servers_pause_under_two_keepers(Stage& stage) {
   add_a_second_keeper(stage);
   const uint64_t term = stage.view().term;
@@ -645,6 +705,11 @@ std::vector<Story> membership_stories() {
        {}},
       {"AStandbyThatOnlyClientsHeardGoesSilent", a_standby_that_only_clients_heard_goes_silent, {}, {}},
       {"TheHomesLinkDropsLargePackets", the_homes_link_drops_large_packets, {}, {}},
+      {"TheHomesLinkLosesManyPackets", the_homes_link_loses_many_packets, {}, {"any_answer_will_do"}},
+      {"AServerDiesBesideOneThatLosesPackets", a_server_dies_beside_one_that_loses_packets, {}, {}},
+      {"TheLastCopyOfAnIndexLosesPackets", the_last_copy_of_an_index_loses_packets, {}, {}},
+      {"TheHomesLinkLosesAFewPackets", a_loss_of_packets_drops_no_server<false>, {}, {}},
+      {"TheKeepersLinksLoseManyPackets", a_loss_of_packets_drops_no_server<true>, {}, {}},
       {"AKeeperKeepsRestarting", a_keeper_keeps_restarting, {.shards = 4}, {}},
       {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
