@@ -31,3 +31,13 @@ Five flooded clusters, of three codes, lost the `m` servers with the most copies
 A fix would have to hold writers back before anything has been folded, by a guess at their keys. That would slow the start of every bulk load, so it was not tried.
 
 **Test.** The first script.
+
+## The figure again
+
+**Found by** the soak, in which the first script saw 42% in two runs of two.
+
+**Cause.** The flood took no more keys than before. But berths had come to go by the neighbours' copies too, and the figure still shrank only the shard's own index for fewer keys. So a neighbour's one extent too many halved it.
+
+**Fix.** For fewer keys, the neighbours' copies are taken to shrink by as much as the shard's own. Only the report changes.
+
+**Test.** `Room.DeletesFromAnOverfullGroupShrinkTheNeighboursCopiesToo`, and the script.

@@ -210,8 +210,9 @@ bool Budget::full(uint64_t log_bytes, bool cleaning_is_stuck) {
 void Budget::describe(Report& report) {
   if (!room_) return;
   report.stored_bytes = contents_.stored_bytes;
-  report.usable_bytes = usable_bytes(contents_, [this](uint64_t keys) {
-    return share_with(neighbours_.berth_for(copy_size_for(owner_.view(), keys)));
+  const CopySize present = copy_size_for(owner_.view(), contents_.keys);
+  report.usable_bytes = usable_bytes(contents_, [&](uint64_t keys) {
+    return share_with(neighbours_.berth_after(present, copy_size_for(owner_.view(), keys)));
   });
 }
 

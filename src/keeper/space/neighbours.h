@@ -27,6 +27,13 @@ class Neighbours {
   CopySize berth_for(CopySize own) const {
     return {std::max(own.extents, largest_copy_), own.to_resize, largest_unsplit_};
   }
+  // The same if its copies went from one size to another. Deletes are taken to shrink all indexes alike.
+  CopySize berth_after(CopySize present, CopySize own) const {
+    CopySize berth = berth_for(own);
+    if (own.extents < present.extents)
+      berth.extents = own.extents + berth_for(present).extents - present.extents;
+    return berth;
+  }
   // What they store beyond `share` each.
   uint64_t excess_over(uint64_t share) const;
   // What a shard stores on average, if this one stores so much.

@@ -5,6 +5,7 @@
 #include "format/layout.h"
 #include "groups.h"
 #include "keeper/space/failover_room.h"
+#include "keeper/space/neighbours.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -138,6 +139,17 @@ TEST(Room, UsableBytesOfAnOverfullShardCountOnTheRoomThatFewerKeysLeave) {
   EXPECT_EQ(usable_bytes({1000, 16'000, 48'000}, storable), (900 * 16) - 1);
   EXPECT_EQ(usable_bytes({1000, kGiB, 2 * kGiB}, storable), kGiB / 2);
   EXPECT_EQ(usable_bytes({1000, 16'000, 48'000}, [](uint64_t) { return 0; }), 0U);
+}
+
+TEST(Room, DeletesFromAnOverfullGroupShrinkTheNeighboursCopiesToo) {
+  const View view = view_of(3, 2, std::vector<uint64_t>(6, 128));
+  const CopySize fewer = copy_size_for(view, 200'000);
+  const CopySize present = copy_size_for(view, 350'000);
+  ASSERT_LT(fewer.extents, present.extents);
+  Neighbours neighbours(view);
+  neighbours.add({.copy_extents = present.extents + 1});
+  EXPECT_EQ(neighbours.berth_after(present, fewer).extents, fewer.extents + 1);
+  EXPECT_EQ(neighbours.berth_after(fewer, present).extents, present.extents + 1);
 }
 
 // A new keeper whose standby is incomplete has no count, but its segments may fill the shard.
