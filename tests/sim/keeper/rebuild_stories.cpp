@@ -116,15 +116,15 @@ void narrow_the_links(Stage& stage) {
   for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 2000;
 }
 
-// Nearly all of its 1.4 MB are dead, and reading them takes half of the time that a fold may give way.
-ClientProcess& release_a_long_fold(Stage& stage) {
+// Nearly all of its records are dead. Reading 2,200 takes half of the time that a fold may give way.
+ClientProcess& release_a_long_fold(Stage& stage, uint64_t records) {
   stage.edit([](Spec& spec) {
     spec.tuning.fold_paused = 1;
     spec.tuning.silence_ms = Tuning{}.silence_ms;
   });
   stage.world.run_for(1s);
   ClientProcess& client = stage.client();
-  for (uint64_t i = 0; i < 2200; ++i) stage.put(client, item(i % 20), std::string(550, 'v'));
+  for (uint64_t i = 0; i < records; ++i) stage.put(client, item(i % 20), std::string(550, 'v'));
   stage.world.run_for(3s);
   narrow_the_links(stage);
   stage.edit([](Spec& spec) { spec.tuning.fold_paused = 0; });
@@ -134,12 +134,13 @@ ClientProcess& release_a_long_fold(Stage& stage) {
 
 void a_fold_that_is_short_of_time_sends_no_burst(Stage& stage) {
   const Request put{.op = TESSERA_PUT, .key = item(0)};
-  const Duration longest = longest_until(stage, release_a_long_fold(stage), put, "stripes written");
+  // At the least rate, many of them would be left when its time is up.
+  const Duration longest = longest_until(stage, release_a_long_fold(stage, 3000), put, "stripes written");
   expect(longest < 80ms, fmt::format("no put waits {} ms", longest / 1ms));
 }
 
 void a_failover_waits_for_no_fold(Stage& stage) {
-  release_a_long_fold(stage);
+  release_a_long_fold(stage, 2200);
   stage.world.run_for(100ms);
   stage.home().kill();
   const Duration died = stage.world.now();
@@ -484,6 +485,9 @@ std::vector<Story> rebuild_stories() {
   long_log.log_bytes = 4 * kMiB;
   Stage::Cast longer_log = long_log;
   longer_log.log_bytes = 8 * kMiB;
+  Stage::Cast longest_log = long_log;
+  longest_log.log_bytes = 16 * kMiB;
+  longest_log.region_bytes = 64 * kMiB;
   Stage::Cast long_index = large(512 * kKiB);
   long_index.slots = 65'536;
   Stage::Cast old = kSmall;
@@ -506,7 +510,7 @@ std::vector<Story> rebuild_stories() {
        {"cleaning_fills_the_links", "forget_held_back"}},
       {"AFoldThatIsShortOfTimeSendsNoBurst",
        a_fold_that_is_short_of_time_sends_no_burst,
-       longer_log,
+       longest_log,
        {"burst_at_the_deadline"}},
       {"AFailoverWaitsForNoFold", a_failover_waits_for_no_fold, longer_log, {"jobs_end_before_a_failover"}},
       {"AnIndexIsCopiedOnWhatTheLinksSpare",
