@@ -1,14 +1,31 @@
 # `burst-of-inserts-is-late`
 
-**Found by** the simulator. It is **open**.
+**Found by** the simulator. The case that showed it is mended, and it stays **open** for a still slower keeper.
 
-**How it shows.** Six clients insert 360 keys into an index of 16 slots, while each turn of the keeper takes up to 100 ms. In about one seed of 150, an accepted insert reaches its deadline of 10 s.
+**How it showed.** Six clients insert 360 keys into an index of 16 slots, while each turn of the keeper takes up to 100 ms. In about one seed of 150, an accepted insert reached its deadline of 10 s.
 
-**Cause.** The second rehash ends 6 to 8 s after the first. It is sized by a count that lags, and so gives only about 570 slots. An insert that has waited for it may then wait for the log or for a third rehash.
+**Causes.**
 
-**Tried.**
+- An insert that had once waited for the index never counted as a load on the log again. So a client accepted two and a half times what its share of the log allowed, and a write had stood in line for 5 s before it found its buckets full.
+- A rehash took a step for each table, however small, and a whole fold came between two steps. That of 256 slots took 4 s, and its pause 1.5 more.
 
-- A keeper's jobs all pause together, so a rehash got only one step beside each long fold. It now goes on while that fold does (`Scheduler::resize_index`). That stays. It took the failures in 300 seeds from four to two, which is too few to prove a gain.
-- Serving the oldest write first in a client's line for the log left the same two seeds failing, and was taken out.
+**Fix.** An insert counts again once it has found a slot (`Admission::take_back`). A growth to at most one step's worth of slots is one step.
 
-**Test.** The story `ABurstOfInsertsWaitsForAStillSlowerKeeper` is expected to fail.
+| failed seeds of 450, with turns of up to 125 ms | |
+|---|---|
+| Before | 48 |
+| With the first part | 23 |
+| With both | 6 |
+
+With turns of up to 160 ms, 39 seeds of 60 failed before, and 54 of 450 do now. Such a keeper folds once a second, and pauses the shard for 1.5 s.
+
+**Cost.** Inserts that are let go all at once can get a write refused as busy until the log has taken some. The keeper's other jobs cannot wind down during such a small growth, unless a server fails.
+
+**Tried, and taken out.**
+
+- Serving the oldest write first in a client's line for the log changed nothing, before these fixes.
+- Ending a client's 10 s of leniency as soon as a rehash has ended took the 23 failures to 11. But it would have more saves refused beside any bulk load.
+- Growing fourfold or sixteenfold while inserts are slowed left a half and two thirds of the failures.
+- Making a short lap of catching up one step took the 23 to 20.
+
+**Tests.** `ABurstOfInsertsWaitsForTheIndexToGrow` must pass. `ABurstOfInsertsWaitsForAStillSlowerKeeper` is expected to fail. `InsertsThatHaveWaitedCountAgainstTheLog` and `ASmallIndexGrowsInOneStep` fail without the two parts.

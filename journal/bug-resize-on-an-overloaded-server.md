@@ -1,12 +1,23 @@
 # `resize-on-an-overloaded-server`
 
-**Found by** the simulator. It is **open**.
+**Found by** the simulator. The case that showed it is mended, and it stays **open** for an index that really must grow then.
 
-**How it showed.** If an index is resized just as its server's overload begins, an accepted request reaches the story's deadline of 4 s, in about three seeds of ten.
+**How it showed.** If an index was resized just as its server's overload began, an accepted request reached the story's deadline of 4 s, in about three seeds of ten.
 
-**Cause.** In the seed that was traced, the server's queue stayed short, and its shard's puts went on being accepted while they took 2 to 4 s. The rehash took 3 s to get ready, and then paused the shard for 1 s.
-It was needless too: the index began to grow under mere overwrites, and the others that did so shrank again.
+**Cause.** Those resizes were needless. A keeper guessed the new keys in the log from its last folds, so the first overwrites after a load passed for inserts. The index grew, and then shrank again.
 
-**Fix.** None yet. Allowing the longer queue of a pause only for real losses left two failures in 24 seeds. Two rules for admission each left four of the first ten seeds failing: a smaller burst while the client has only a share of the server, and a refusal once a write has waited 500 ms for chunks that keep coming.
+**Fix.** Keys in the log have their slots already. So before that guess starts a growth or slows any insert, the keeper reads a sample of the index, and believes no more than it allows.
 
-**Test.** The story `OneServerIsOfferedFarMoreThanItCanTake` is expected to fail. A second one with larger indexes must pass.
+**Cost.** That is one READ of up to 128 KiB before a growth. An index that is skewed by placed keys still goes by the guess.
+
+**What remains.** On an overloaded server each of the keeper's round trips takes 100 to 250 ms, so a rehash pauses the shard for 1 to 1.8 s. Puts that have already waited a second or two for the log then start again, among all that were accepted meanwhile.
+They pass a deadline of 4 s in about one seed of ten.
+
+**Tried, and taken out.** None of these ended the failures, alone or together. Each trial had about 20 seeds.
+
+- The longer queue after a pause was allowed only after a real loss.
+- Clients that had only a share of the server held its queue to 30 ms during a planned pause, so that the keeper went first.
+- Such clients accepted a sixteenth of a burst of writes. A crude form of all three failed no request in 18 seeds and one in 21. Limited to the shards concerned, it failed in two seeds of 21.
+- A write was refused once another had waited 500 ms for chunks that kept coming.
+
+**Tests.** `OverwritesAfterALoadGrowNoIndex` fails without the fix. `OneServerIsOfferedFarMoreThanItCanTake` passes, and no longer repeats its load with a narrower link. `AnIndexGrowsOnAnOverloadedServer` is expected to fail.

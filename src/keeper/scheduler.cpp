@@ -220,9 +220,9 @@ Task<bool> Scheduler::poll_or_fold() {
   if (owner_.env().now() >= folder_.next_poll()) {
     // A report that is newer than a write must count it in the log, unless it has been folded.
     const int64_t began_at_ms = owner_.cluster_ms();
-    if (!co_await folder_.poll()) co_return false;
-    folder_.pace_inserts(
-        resizer_.insert_pace(folder_.log_bytes(), folder_.chunk_table(), folder_.paces_writers()));
+    if (!co_await folder_.poll() || !co_await resizer_.estimate_logged_keys(folder_.log_bytes()))
+      co_return false;
+    folder_.pace_inserts(resizer_.insert_pace(folder_.chunk_table(), folder_.paces_writers()));
     polled_at_ms_ = began_at_ms;
     queue_report();
     const Word call = folder_.call();

@@ -17,6 +17,7 @@ constexpr Duration kLongestWait = 3s;
 
 bool InsertLine::is_long(Time now, uint64_t other_writes) const {
   const uint64_t inserts = waiting_ + (now < overdue_at_ + (2 * kLongestWait) ? other_writes : 0);
+  if (credit_ > 0 && inserts < kMostCredit && !TESSERA_MUTANT(game_passes_for_a_loader)) return false;
   return static_cast<int64_t>(inserts) * pace_ > kLongestWait / 2;
 }
 
@@ -34,6 +35,7 @@ Task<bool> InsertLine::await_turn(const Job& job) {
   Waiter waiter{.job = job, .called = Signal(env_), .since = env_.now()};
   line_.push_back(waiter);
   ++waiting_;
+  if (credit_ > 0) --credit_;
   if (!std::exchange(calling_, true)) tasks_.spawn(call_waiters());
   co_await waiter.called.wait();
   co_return true;

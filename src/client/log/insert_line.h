@@ -19,6 +19,8 @@ class InsertLine {
   }
   // Whether an insert may go on now. If not, it calls await_turn().
   bool lets_pass() { return line_.empty() && (pace_ == Duration::zero() || take_turn()); }
+  // A write of a key that the client did not remember has found it.
+  void note_unforeseen_save() { credit_ = std::min(credit_ + kInsertsForASave, kMostCredit); }
   // Whether one more might not end in time. Loaders go on until all that they have in flight is in the
   // slowest shard's line. `other_writes` may turn out to be inserts too.
   bool is_long(Time now, uint64_t other_writes) const;
@@ -26,6 +28,9 @@ class InsertLine {
   Task<bool> await_turn(const Job& job);
 
  private:
+  static constexpr uint64_t kInsertsForASave = 8;
+  static constexpr uint64_t kMostCredit = 1024;
+
   struct Waiter : ListHook {
     const Job& job;
     Signal called;
@@ -43,6 +48,9 @@ class InsertLine {
   Time next_turn_;
   List<Waiter> line_;
   uint64_t waiting_ = 0;
+  // A refusal cannot tell an insert from such a save. So a client that makes those may have so many more
+  // inserts wait, however long the line is. A loader earns none.
+  uint64_t credit_ = 0;
   Time overdue_at_ = Time::min();  // When an insert last went without its turn.
   bool calling_ = false;
   Scope tasks_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/check.h"
+
 namespace tessera {
 namespace {
 
@@ -44,6 +46,13 @@ void Admission::set_aside(Submission& write) {
   remove(write);
   write.set_aside = true;
   bytes_set_aside_ += bytes_to_log(write);
+}
+
+void Admission::take_back(Submission& write) {
+  if (write.admission != this || !write.set_aside || TESSERA_MUTANT(inserts_stay_aside)) return;
+  remove(write);
+  write.set_aside = false;
+  add(write);
 }
 
 void Admission::remove(const Submission& write) {

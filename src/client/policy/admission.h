@@ -20,6 +20,8 @@ class Admission {
   // An insert that waits for the index is no load on the log, and should get no other write refused. But it
   // must end in time too, so such inserts have an allowance of their own.
   void set_aside(Submission& write);
+  // It has found a slot, and now needs the log like any other write.
+  void take_back(Submission& write);
   bool is_full_of_inserts() const { return bytes_set_aside_ > burst_bytes_ + (burst_bytes_ / 2); }
   void remove(const Submission& write);
   void note_logged(Time now, uint64_t frame_bytes);

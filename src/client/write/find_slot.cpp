@@ -103,6 +103,7 @@ void Write::after_buckets() {
       const Slot slot = route().loaded(load<Word>(words + (place * kWordBytes)));
       if (!may_hold(slot, hash_)) continue;
       buckets_ = {};
+      shard().log().inserts().note_unforeseen_save();
       const SlotAt seen{route().layout.buckets(hash_)[i] + place, slot};
       return latch_ ? see_under_latch(seen, latch_.deed(i, place)) : see(seen);
     }
@@ -175,6 +176,7 @@ void Write::place_absent_key() {
   }
   if (!target || TESSERA_MUTANT(ignore_claims)) target = search_->buckets.free_slot(hash_);
   if (target) {
+    for (Submission& request : requests_) shard().log().admission().take_back(request);
     basis_ = Basis::kAbsence;
     return see(*target);
   }

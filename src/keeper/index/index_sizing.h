@@ -46,6 +46,7 @@ class IndexSizing {
   void observe(Time now, uint64_t keys, uint64_t live_bytes);
   // About so many more wait in the log.
   void note_logged(uint64_t keys) { logged_ = keys; }
+  uint64_t logged() const { return logged_; }
   double keys_per_s() const { return keys_per_s_; }
   void note_speed(double moved_per_s) { moved_per_s_ = std::min(moved_per_s, kMostMovedPerSecond); }
   // What the shard would store more if it had so many keys, and the new ones were like the latest.

@@ -1,6 +1,7 @@
 #include "keeper/index/resizer.h"
 
 #include <bit>
+#include <cmath>
 
 #include "base/check.h"
 #include "keeper/repair/losses.h"
@@ -17,6 +18,7 @@ constexpr uint64_t kFewLostIn = 64;  // Slots.
 // An index that stays large for the next wave of keys may take so much of the room that is left.
 constexpr uint64_t kHoldCostsOneIn = 8;
 constexpr uint64_t kOverflowSample = 1024;
+constexpr uint64_t kLoadSample = 8192;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
 constexpr double kCrowdedOverflow = 0.1;
 constexpr double kChurnBelow = 0.79;
@@ -131,11 +133,30 @@ bool Resizer::is_to_grow() const {
   return wish && !wish->shrinks && plan_for(*wish, wish->least_slots, 1);
 }
 
-Duration Resizer::insert_pace(uint64_t log_bytes, const ChunkTable& chunks, bool writers_wait) {
-  const uint64_t logged =
-      skew_.weigh(static_cast<uint64_t>(static_cast<double>(log_bytes) * keys_of_a_log_byte_));
-  const uint64_t keys = skew_.weigh(segments_.totals().keys) + logged;
-  sizing_.note_logged(logged);
+// A guess from earlier folds takes the overwrites after a load for inserts. Keys in the log have their slots
+// already, so a sample of the index must bear it out before it starts a growth.
+Task<bool> Resizer::estimate_logged_keys(uint64_t log_bytes) {
+  const double guess = static_cast<double>(log_bytes) * keys_of_a_log_byte_;
+  const bool was_to_grow = guess < 1 || is_to_grow();
+  const uint64_t before = sizing_.logged();
+  sizing_.note_logged(skew_.weigh(static_cast<uint64_t>(guess)));
+  if (was_to_grow || skew_.is_skewed() || !is_to_grow() || TESSERA_MUTANT(overwrites_pass_for_inserts))
+    co_return true;
+
+  sizing_.note_logged(before);
+  const IndexMap::Part part = fullest_part(owner_.layout().index());
+  const uint64_t sample = std::min<uint64_t>(part.live_slots(), kLoadSample);
+  const std::optional<double> load = co_await share_full(owner_, part.first_live_slot(), sample);
+  if (!load) co_return false;
+  const double most_present = *load * static_cast<double>(part.scale()) * (1 + (2 / std::sqrt(sample)));
+  const double logged = std::clamp(most_present - static_cast<double>(segments_.totals().keys), 0.0, guess);
+  keys_of_a_log_byte_ *= logged / guess;
+  sizing_.note_logged(static_cast<uint64_t>(logged));
+  co_return true;
+}
+
+Duration Resizer::insert_pace(const ChunkTable& chunks, bool writers_wait) {
+  const uint64_t keys = skew_.weigh(segments_.totals().keys) + sizing_.logged();
   if (writers_wait) pacer_.note_top_speed(sizing_.keys_per_s());
   sizing_.note_speed(pacer_.moved_per_s());
   if (!is_to_grow()) {
@@ -228,7 +249,12 @@ Task<bool> Resizer::step() {
   if (begins && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
   restore_waits_ = false;
   if (begins) began_at_ = owner_.env().now();
-  const Progress progress = !begins || has_room() ? co_await rehash_->step() : Progress::kNoMemory;
+  Progress progress = !begins || has_room() ? co_await rehash_->step() : Progress::kNoMemory;
+  // A whole fold can come between two steps, and inserts soon wait for a small index. All of it is one step's
+  // work.
+  while (progress == Progress::kGoesOn && is_growing() && rehash_->layout().slots() <= kSlotsPerStep &&
+         segments_.in_sync() && !owner_.disturbed() && !TESSERA_MUTANT(a_step_for_each_table))
+    progress = co_await rehash_->step();
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
   if (progress == Progress::kUnreadable)
     co_await write_off_records(owner_, segments_, rehash_->unidentified());
@@ -280,7 +306,7 @@ Task<bool> Resizer::check_overflow() {
   sizing_.note_crowded(part.scale());
   // The count of keys lags behind a fast load, so it cannot say whether the index is simply full.
   const std::optional<double> load =
-      co_await share_full(owner_, part.first_live_slot(), std::min(index.slots(), 8 * kOverflowSample));
+      co_await share_full(owner_, part.first_live_slot(), std::min(index.slots(), kLoadSample));
   // Near its highest load, one table in some hundreds is that crowded by chance.
   const bool is_full =
       static_cast<double>(segments_.totals().keys) > static_cast<double>(part.scale()) * kChurnBelow;

@@ -28,8 +28,10 @@ class Resizer {
 
   // A fold has taken so much of the log, and counted so many more keys.
   void note_fold(uint64_t log_bytes, uint64_t new_keys);
-  // How long each client should leave between two inserts, with so much in the log.
-  Duration insert_pace(uint64_t log_bytes, const ChunkTable& chunks, bool writers_wait);
+  // So much is in the log now. False if it was interrupted.
+  Task<bool> estimate_logged_keys(uint64_t log_bytes);
+  // How long each client should then leave between two inserts.
+  Duration insert_pace(const ChunkTable& chunks, bool writers_wait);
 
   // Call it while the shard serves and no job runs, before the count is saved.
   void follow_view();

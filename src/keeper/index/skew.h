@@ -15,6 +15,7 @@ class Skew {
 
   // The keys to size the index for, if it has so many.
   uint64_t weigh(uint64_t keys) const { return static_cast<uint64_t>(static_cast<double>(keys) * factor_); }
+  bool is_skewed() const { return factor_ > 1; }
   bool due(uint64_t keys) const;
   Task<bool> measure(uint64_t keys);
 

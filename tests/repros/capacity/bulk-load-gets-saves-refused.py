@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A bulk load slows only inserts. So a game beside it, with 200 new keys a second and a few hundred small
 puts in flight at most, has none of its saves of existing keys refused.
 

@@ -1,4 +1,4 @@
-#include "sim/stories.h"
+#include "sim/rehashes.h"
 
 namespace tessera::sim {
 namespace {
@@ -109,13 +109,9 @@ void one_server_is_offered_far_more_than_it_can_take(Stage& stage) {
   Game game(stage);
   const auto count_other_pauses = [&] { return stage.view().epoch - stage.view().rehashes; };
   const auto other_pauses = count_other_pauses();
-  uint64_t& link = stage.home().machine.link_bytes_per_ms = game.measure_link(40).received;
-  // That may include a resize, and is then too much for an overload.
-  for (int tries = 0; tries < 2 && game.on_slow.refused == 0; ++tries) {
-    link = link * 3 / 4;
-    game.play(40, 40);
-    game.play(40, 40);
-  }
+  stage.home().machine.link_bytes_per_ms = game.measure_link(40).received * 3 / 4;
+  game.play(40, 40);
+  game.play(40, 40);
   game.finish();
   expect(game.elsewhere.refused == 0, fmt::format("{} other requests were refused", game.elsewhere.refused));
   expect(game.elsewhere.percentile(75) < 20ms,
@@ -124,7 +120,7 @@ void one_server_is_offered_far_more_than_it_can_take(Stage& stage) {
          fmt::format("it did {} requests, and {} were refused", game.on_slow.waits.size(),
                      game.on_slow.refused));
   expect(game.on_slow.percentile(90) < 1500ms,
-         fmt::format("an accepted request in ten took {} ms", game.on_slow.percentile(90) / 1ms));
+         fmt::format("its requests took {} ms", game.on_slow.percentile(90) / 1ms));
 
   stage.home().machine.link_bytes_per_ms = 0;
   game.play(30, 40);
@@ -132,6 +128,16 @@ void one_server_is_offered_far_more_than_it_can_take(Stage& stage) {
   game.finish();
   expect(game.on_slow.refused == 0 && game.on_slow.percentile(75) < 5ms, "all is normal within 2 s");
   expect(count_other_pauses() == other_pauses, "it was never taken for dead");
+}
+
+void an_index_grows_on_an_overloaded_server(Stage& stage) {
+  Game game(stage);
+  stage.home().machine.link_bytes_per_ms = game.measure_link(40).received * 3 / 4;
+  game.play(5, 40);
+  ask_for_growth(stage);
+  game.play(75, 40);
+  game.finish();
+  stage.home().machine.link_bytes_per_ms = 0;
 }
 
 void one_server_cannot_send_all_its_blocks(Stage& stage) {
@@ -175,11 +181,12 @@ std::vector<Story> backlog_stories() {
   Stage::Cast with_no_resize = cast;
   with_no_resize.slots = 1024;
   return {
-      {"OneServerIsOfferedFarMoreThanItCanTake",
-       one_server_is_offered_far_more_than_it_can_take,
+      {"OneServerIsOfferedFarMoreThanItCanTake", one_server_is_offered_far_more_than_it_can_take, cast, {}},
+      {"AnIndexGrowsOnAnOverloadedServer",
+       an_index_grows_on_an_overloaded_server,
        cast,
        {},
-       "an accepted request"},  // resize-on-an-overloaded-server
+       "an accepted request failed"},  // resize-on-an-overloaded-server
       {"OneServerIsOfferedFarMoreThanItCanTakeWhileNoIndexGrows",
        one_server_is_offered_far_more_than_it_can_take,
        with_no_resize,

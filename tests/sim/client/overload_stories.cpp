@@ -1,7 +1,7 @@
 #include <numeric>
 
 #include "sim/probes.h"
-#include "sim/stories.h"
+#include "sim/rehashes.h"
 
 namespace tessera::sim {
 namespace {
@@ -131,6 +131,36 @@ void a_burst_of_inserts_waits_for_the_index_to_grow(Stage& stage) {
   Request write = putting("", std::string(100, 'v'));
   write.timeout = 10s;
   expect_a_burst_to_outlast_no_deadline(stage, open_bursting_clients(stage), 60, write);
+}
+
+void inserts_that_have_waited_count_against_the_log(Stage& stage) {
+  stage.keeper().machine.pause();
+  const LogSigns signs{.insert_pace_ns = 60'000'000};
+  store(&stage.home().region()[Directory(stage.view().geometry()).log_signs(ShardId{0})], signs);
+  ClientProcess& loader = stage.open_client({.burst_bytes = kBurstBytes});
+  for (const char* name : {"first", "second"}) stage.put(loader, name, "v");
+  stage.hold(loader, stage.standby());
+  for (int k = 0; k < 8; ++k) stage.start(loader, putting(key(k), std::string(100, 'v')));
+  stage.world.run_for(550ms);
+  expect(loader.told_to_wait() == 0 && loader.in_flight() == 8, "the story's inserts wait for the log");
+  stage.start(loader, putting("last", "v"));
+  expect(loader.told_to_wait() == 1, "no more than a burst waits for the log");
+  stage.release(loader, stage.standby());
+  stage.keeper().machine.resume();
+  stage.await("the inserts have ended", [&] { return loader.in_flight() == 0; });
+}
+
+void a_small_index_grows_in_one_step(Stage& stage) {
+  stage.keeper().threads().back()->turn_cost = 100ms;
+  Flood flood(stage, 3, 2, 100);
+  stage.world.run_for(1s);
+  ask_for_growth(stage);
+  stage.until_probe("rehash copies keys");
+  const Duration began = stage.world.now();
+  stage.until_probe("rehash ready");
+  const Duration took = stage.world.now() - began;
+  flood.stop();
+  expect(took < 1800ms, fmt::format("the rehash took {} ms", took / 1ms));
 }
 
 void a_large_write_is_accepted_and_shuts_out_no_other(Stage& stage) {
@@ -410,6 +440,21 @@ void a_stalled_client_is_not_flooded(Stage& stage) {
   expect(stage.world.now() - start < 200ms, "a client that has recovered soon catches up");
 }
 
+// No client has had a reply that could show the overload, and each batch alone would take under 200 ms.
+void a_crowd_sends_its_first_batches_at_once(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  const Clients crowd = open_clients(stage, 16);
+  stage.home().machine.link_bytes_per_ms = 2000;
+  std::vector<Stage::Pending> gets;
+  for (ClientProcess* client : crowd) {
+    for (int k = 0; k < 800; ++k) gets.push_back(stage.start(*client, {.key = key(k), .timeout = 1500ms}));
+  }
+  for (const Stage::Pending& get : gets)
+    expect(stage.finish(get).status == TESSERA_ABSENT, "an accepted get is answered");
+  stage.home().machine.link_bytes_per_ms = 0;
+}
+
 void the_index_is_due_to_grow_while_etcd_is_down(Stage& stage) {
   stage.must_reach("index rehashed");
   ClientProcess& client = stage.client();
@@ -447,6 +492,11 @@ std::vector<Story> overload_stories() {
        {.fold_age_ms = 10, .slots = 16, .log_unit_bytes = 64},
        {},
        "an accepted write failed"},  // burst-of-inserts-is-late
+      {"InsertsThatHaveWaitedCountAgainstTheLog",
+       inserts_that_have_waited_count_against_the_log,
+       cast,
+       {"inserts_stay_aside"}},
+      {"ASmallIndexGrowsInOneStep", a_small_index_grows_in_one_step, cast, {"a_step_for_each_table"}},
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
       {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},
@@ -455,6 +505,11 @@ std::vector<Story> overload_stories() {
       {"AFullBatchIsNotHeld", a_full_batch_is_not_held, {}, {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
       {"AStalledClientIsNotFlooded", a_stalled_client_is_not_flooded, {}, {}},
+      {"ACrowdSendsItsFirstBatchesAtOnce",
+       a_crowd_sends_its_first_batches_at_once,
+       {},
+       {},
+       "an accepted get is answered"},  // first-batches-of-a-storm
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,

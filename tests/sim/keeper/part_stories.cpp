@@ -249,6 +249,34 @@ void a_client_accepts_only_the_inserts_that_its_pace_lets_end(Stage& stage) {
   stage.await("the inserts have ended", [&] { return loader.in_flight() == 0; });
 }
 
+// It has met none of the keys that it saves, and inserts ten times as fast as its pace allows.
+void a_game_beside_a_bulk_load_gets_no_save_refused(Stage& stage) {
+  put_keys(stage, 0, 50);
+  stage.keeper().machine.pause();
+  const LogSigns signs{.insert_pace_ns = 50'000'000};
+  store(&stage.home().region()[Directory(stage.view().geometry()).log_signs(ShardId{0})], signs);
+  ClientProcess& game = stage.client("first");
+  for (int tick = 0; tick < 50; ++tick) {
+    const Stage::Pending save = stage.start(game, putting(key(tick), "new"));
+    for (int k : {100, 200}) stage.start(game, putting(key(k + tick), "v"));
+    stage.world.run_for(10ms);
+    expect(save->has_value(), "a key that exists is saved at once");
+  }
+  expect(game.in_flight() > 60, "the story's inserts wait for their turns");
+  stage.keeper().machine.resume();
+  stage.await("the inserts have ended", [&] { return game.in_flight() == 0; });
+}
+
+void overwrites_after_a_load_grow_no_index(Stage& stage) {
+  put_keys(stage, 0, 500);
+  stage.until_folded();
+  stage.world.run_for(20s);
+  const uint32_t rehashes = stage.view().rehashes;
+  for (int pass = 0; pass < 3; ++pass) put_keys(stage, 0, 500);
+  stage.until_folded();
+  expect(stage.view().rehashes == rehashes, "the index keeps its size");
+}
+
 // Scans, hints and the log all come from the one table.
 void an_index_of_format_3_is_cut_into_parts(Stage& stage) {
   stage.must_reach("scan starts its shard again");
@@ -317,6 +345,18 @@ std::vector<Story> part_stories() {
        {.fold_age_ms = 10, .slots = 16},
        {}},
       {"InsertsKeepToTheirPace", inserts_keep_to_their_pace, {.fold_age_ms = 10, .slots = 256}, {}},
+      {"AGameBesideABulkLoadGetsNoSaveRefused",
+       a_game_beside_a_bulk_load_gets_no_save_refused,
+       {.fold_age_ms = 10, .slots = 1024, .log_bytes = 64 * kKiB},
+       {"game_passes_for_a_loader"}},
+      {"OverwritesAfterALoadGrowNoIndex",
+       overwrites_after_a_load_grow_no_index,
+       {.fold_age_ms = 500,
+        .slots = 1024,
+        .log_bytes = 512 * kKiB,
+        .log_unit_bytes = 2 * kKiB,
+        .region_bytes = 4 * kMiB},
+       {"overwrites_pass_for_inserts"}},
       {"AClientAcceptsOnlyTheInsertsThatItsPaceLetsEnd",
        a_client_accepts_only_the_inserts_that_its_pace_lets_end,
        {.fold_age_ms = 10, .slots = 256},
