@@ -96,14 +96,15 @@ Task<Cause> Transaction::begin_lives() {
   const std::optional<ClusterTime> time = co_await resolver_.await_time(deadline_);
   if (!time) co_return kNoTime;
   current_.attempt.lives_from_ms = time->latest_ms;
-  int64_t shortest_ms = INT64_MAX;
   for (const Step& step : steps_) {
-    if (step.request->expiry_is_relative && step.request->expires_at_ms > 0)
-      shortest_ms = std::min(shortest_ms, step.request->expires_at_ms);
+    if (step.request->expiry_is_relative) note_life(time->latest_ms, step.request->expires_at_ms);
   }
-  if (late_commits_ < kMostLateCommits && !TESSERA_MUTANT(commit_outlasts_its_life))
-    current_.attempt.commit_by_ms = time->latest_ms + (shortest_ms / 4);
   co_return Cause{};
+}
+
+void Transaction::note_life(int64_t from_ms, int64_t life_ms) {
+  if (life_ms <= 0 || late_commits_ >= kMostLateCommits || TESSERA_MUTANT(commit_outlasts_its_life)) return;
+  commit_by_ms_ = std::min(commit_by_ms_.value_or(INT64_MAX), from_ms + (life_ms / 4));
 }
 
 // For keys that change too often to be read and then tested. It locks them all, and reads each as it does so.
@@ -331,6 +332,7 @@ Task<Cause> Transaction::commit(Role role) {
   }
   Attempt& attempt = current_.attempt;
   attempt.writes = is_a_write();
+  attempt.commit_by_ms = commit_by_ms_.value_or(0);
   for (size_t index = 0; index < steps_.size(); ++index) {
     if (steps_[index].reads()) continue;
     // A restore looks for an intent that changes each listed key, and a delete of an absent one has none.

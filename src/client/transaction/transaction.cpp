@@ -154,6 +154,7 @@ Task<Cause> Transaction::look_for_id(Cause cause) {
 
 Task<Cause> Transaction::attempt() {
   verdict_ = TESSERA_WRITE;
+  commit_by_ms_.reset();
   last_before_attempt_ = host_.submitted;
   // A full cluster takes no locks, and must still serve snapshots and deletes.
   const auto is_full = [this](const Step& step) {
@@ -287,6 +288,8 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
       replaced.push_back(
           std::exchange(step.request, host_.make_write(step.key(), TESSERA_PUT, bytes(item.value))));
       step.request->expires_at_ms = item.expires_at_ms;
+      if (item.expires_at_ms > time.latest_ms && item.expires_at_ms != step.outcome.contents.expires_at_ms)
+        note_life(time.latest_ms, item.expires_at_ms - time.latest_ms);
     } else if (verdict_ == TESSERA_WRITE && item.action == TESSERA_REMOVE) {
       replaced.push_back(std::exchange(step.request, host_.make_write(step.key(), TESSERA_DELETE)));
     }

@@ -101,6 +101,7 @@ class Transaction : public Pooled {
   bool may_anchor(size_t index) const;
   bool may_skip_lock(size_t anchor) const;
   void limit_time_to_commit();
+  void note_life(int64_t from_ms, int64_t life_ms);
   Task<Cause> lock_anchor();
   Task<bool> await_anchor(size_t index);
   void begin_attempt(size_t anchor, Word ticket, bool hides);
@@ -139,6 +140,7 @@ class Transaction : public Pooled {
   tessera_action verdict_ = TESSERA_WRITE;  // Of the function's last run.
   int lost_races_ = 0;                      // How often keys that it had read without locks have changed.
   int endings_ = 0;                         // How often another client or a fault has ended an attempt.
+  std::optional<int64_t> commit_by_ms_;     // For the lives that the present attempt gives.
   int late_commits_ = 0;                    // See Attempt::commit_by_ms.
   bool was_slow_to_commit_ = false;         // Its later attempts take as long as they need.
   std::optional<size_t> obstacle_;          // The step that stopped the latest attempt.

@@ -498,6 +498,7 @@ void a_cooldown_is_created_after_a_long_wait(Stage& stage) {
   }
 }
 
+template <bool kByFunction>
 void a_commit_is_held_up_for_longer_than_its_life(Stage& stage) {
   Trader owner(stage);
   for (const uint32_t stalled : {0, 1}) {
@@ -505,7 +506,20 @@ void a_commit_is_held_up_for_longer_than_its_life(Stage& stage) {
     Steps steps{step(TESSERA_PUT, keys[0], "on"), step(TESSERA_INCREMENT, keys[1])};
     steps[0].expiry = TESSERA_EXPIRY_AFTER;
     steps[0].expiry_ms = 400;
-    const auto answer = owner.submit(steps);
+    tessera_request options{};
+    if (kByFunction) {
+      steps = {step(TESSERA_GET, keys[0]), step(TESSERA_GET, keys[1])};
+      options.request_id = {keys[0].data(), keys[0].size()};  // That makes the first key the anchor.
+      options.transaction = [](void* /*context*/, tessera_item* const* items, size_t count) {
+        for (tessera_item* item : std::span(items, count)) {
+          item->action = TESSERA_WRITE;
+          item->value = {"on", 2};
+        }
+        items[0]->expires_at_ms = items[0]->latest_ms + 400;
+        return TESSERA_WRITE;
+      };
+    }
+    const auto answer = owner.submit(steps, options);
     // Either its commit or its intent is yet to be written.
     stage.await("the other shard has its part", [&] { return has_guard(stage, 1 - stalled); });
     stage.hold(owner, copy_of(stage, stalled));
@@ -582,7 +596,11 @@ std::vector<Story> transaction_stories() {
        kTwoGroups,
        {"life_from_before_the_wait", "life_from_before_the_test"}},
       {"ACommitIsHeldUpForLongerThanItsLife",
-       a_commit_is_held_up_for_longer_than_its_life,
+       a_commit_is_held_up_for_longer_than_its_life<false>,
+       kTwoGroups,
+       {"commit_outlasts_its_life"}},
+      {"AFunctionsCommitIsHeldUpForLongerThanItsLife",
+       a_commit_is_held_up_for_longer_than_its_life<true>,
        kTwoGroups,
        {"commit_outlasts_its_life"}},
   };
