@@ -458,6 +458,7 @@ void a_take_that_failed_overlaps_a_record_that_only_the_home_has_whole(Stage& st
            frame.bytes());
   }
   for (const uint32_t back : {3U, 2U, 1U}) {
+    store(byte(image.layout.chunk_fill(unit - back)), ChunkFill());
     store(entry(unit - back),
           ChunkEntry::opened(back, back == 1 ? 2 : 1, 1).closed(std::nullopt).word() ^ heir.mask());
   }
