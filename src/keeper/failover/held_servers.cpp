@@ -527,6 +527,10 @@ void HeldServers::update_members(View& next) const {
     if (const auto* found = find(member); found != nullptr && found->first != member.address) {
       TESSERA_PROBE("member found at another address");
       member.address = found->first;
+      // It may have joined in another's place, before this shard knew of its own.
+      if (const ServerSpec* own = next.spec.find(member.address);
+          member.host != 0 && own->host == member.host)
+        member.rack = own->rack;
     }
     const Contact& contact = contacts_.at(member.address);
     member.up = contact.held() ? contact.holds(member) : member.up && !contact.down;

@@ -156,6 +156,24 @@ void a_standby_is_lost_as_its_shard_is_to_change_groups(Stage& stage) {
   stage.standby(stage.view().copies.size() - 2).kill();
 }
 
+void a_new_server_is_first_met_at_a_dead_ones_address(Stage& stage) {
+  store_a_few_segments(stage);
+  ServerProcess& dead = *stage.bystanders().front();
+  ServerProcess& added = stage.add_server({.rack = "d"});
+  dead.kill();
+  stage.network.redirect(dead.role.address, &added.machine);
+  stage.world.run_for(3s);
+  ServerSpec role = added.role;
+  role.host = stage.view().members.back().host;
+  stage.edit([&](Spec& spec) { spec.servers.push_back(role); });
+  stage.network.redirect(dead.role.address, nullptr);
+  dead.start();
+  stage.await("it is found at its own address",
+              [&] { return stage.view().member_at(role.address) != nullptr; });
+  expect(stage.view().member_at(role.address)->rack == "d", "it is in its own rack");
+  stage.await_whole();
+}
+
 void the_only_server_of_a_rack_is_drained(Stage& stage) {
   store_a_few_segments(stage);
   expect(drain(stage, stage.servers.back()).status == TESSERA_INVALID,
@@ -333,6 +351,10 @@ std::vector<Story> protection_stories() {
        a_standby_is_lost_as_its_shard_is_to_change_groups,
        {.servers = 3, .fold_age_ms = 10},
        {"copies_across_groups"}},
+      {"ANewServerIsFirstMetAtADeadOnesAddress",
+       a_new_server_is_first_met_at_a_dead_ones_address,
+       {.servers = 3, .fold_age_ms = 10, .racks = "abc"},
+       {}},
       {"TheOnlyServerOfARackIsDrained",
        the_only_server_of_a_rack_is_drained,
        {.servers = 4, .fold_age_ms = 10, .racks = "aabc"},
