@@ -169,10 +169,14 @@ struct View {
   bool doubts_absence() const {
     return unmarked_loss > losses_to_settle() || (blind_loss > losses_to_settle() && !awaits_restore());
   }
-  // Whether the archive has brought its keys back since the last loss, so that their absence is not in doubt.
+  // Whether the archive has brought its keys back since the last loss.
   bool is_refilled() const { return !accepts_losses() && losses_accepted <= spec.refill.loss; }
+  // Whether it has done so since the last loss that left no marks, so that their absence is not in doubt.
+  bool trusts_refill() const {
+    return std::max(blind_loss, unmarked_loss) <= spec.refill.loss && !loss.index;
+  }
   bool doubts_absence_of(Bytes key) const {
-    return doubts_absence() && !(is_refilled() && has_prefix(spec.refill.prefixes, key));
+    return doubts_absence() && !(trusts_refill() && has_prefix(spec.refill.prefixes, key));
   }
   // Whether a restore from the archive may yet write the key. It must then keep its slot, as a ghost if need
   // be, or another key's given-up slot could pass for its own.

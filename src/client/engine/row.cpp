@@ -13,7 +13,7 @@ bool Party::find_route() {
   if (!latest) return false;
   if (latest != route) route = latest;
   had_doubts = tessera::doubts_absence(*shard, {});
-  was_refilled = had_doubts && shard->view().is_refilled();
+  was_refilled = had_doubts && shard->view().trusts_refill();
   if (use == Use::kRead) {
     shard->start_confirming(route, job.begin, Shard::Trust::kLease);
     shard->known_segments().read_ahead(job.begin.time);
