@@ -3,7 +3,8 @@
 
 Only `gold:` is archived. A game moves gold between purses. It also joins matches, each by a transaction with
 a request id that checks a purse and writes only a match's key, which is not archived. After a power cut the
-gold must add up. In the control the match's key is the first step.
+gold must add up. That order of steps may be refused, so each join is also sent with the match's key first.
+The control sends only that order.
 """
 
 import os
@@ -55,8 +56,9 @@ def play():
             join = [step.get(cy, if_present=True), step.put(f"match:{random.randrange(1000)}", cy)]
             price = random.randint(1, 100)
             own.commit([step.increment(ann, -price), step.increment(bo, price)])
-            own.commit(join[::-1] if CONTROL else join, request_id=os.urandom(8).hex())
-            in_flight += 2
+            for steps in join[::-1] if CONTROL else join, join[::-1]:
+                own.commit(steps, request_id=os.urandom(8).hex())
+            in_flight += 3
             while in_flight >= 16:
                 in_flight -= len(own.poll(wait=None))
     finally:
