@@ -41,6 +41,18 @@ void admit_torn(Snapshot& snapshot, const Wish& wish, const std::string& what) {
   snapshot.warnings.push_back(what);
 }
 
+void show_keys(const Snapshot& snapshot, LabelGuesser& guesser) {
+  for (const Entry& entry : snapshot.cut.entries) guesser.see(entry.key);
+  std::vector<char> buffer;
+  std::vector<Entry> entries;
+  for (const auto& shard : snapshot.shards) {
+    for (size_t batch = 0; batch < shard->batches(); ++batch) {
+      shard->read(batch, buffer, entries);
+      for (const Entry& entry : entries) guesser.see(entry.key);
+    }
+  }
+}
+
 class Reading {
  public:
   Reading(uint64_t cluster_id, const Wish& wish, const ForEach& for_each)
@@ -287,13 +299,17 @@ uint64_t Snapshot::keys() const {
   return count;
 }
 
-Prefixes Snapshot::whole_prefixes(const std::vector<Prefixes>& guesses) const {
+std::optional<Prefixes> Snapshot::whole_prefixes(const std::vector<Prefixes>& guesses) const {
   Prefixes whole{""};
   for (auto [hash, label] : prefixes) {
-    for (const Prefixes& guess : guesses) {
-      if (!label && Archiving{.prefixes = guess}.hash_of_prefixes() == hash) label = guess;
+    LabelGuesser guesser(guesses);
+    if (!label) label = guesser.find(hash);
+    if (!label) {
+      show_keys(*this, guesser);
+      label = guesser.find(hash);
     }
-    whole = common_prefixes(whole, label.value_or(Prefixes()));
+    if (!label) return std::nullopt;
+    whole = common_prefixes(whole, *label);
   }
   return whole;
 }

@@ -46,8 +46,8 @@ struct Snapshot {
   // Fills in `cut`. It throws a Refusal if that is torn, and the wish does not allow it.
   void cut_transactions(Decided decided, const Wish& wish);
   uint64_t keys() const;
-  // Those of which an archive has every key. Of a base with no label, it can only recognize the `guesses`.
-  Prefixes whole_prefixes(const std::vector<Prefixes>& guesses) const;
+  // Those of which an archive has every key. A base of 0.4.0 has only their hash, so there it may find none.
+  std::optional<Prefixes> whole_prefixes(const std::vector<Prefixes>& guesses) const;
 };
 
 // It takes each shard from the first of the disks that have come furthest with it, or from another if those

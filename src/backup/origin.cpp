@@ -77,9 +77,4 @@ void Origin::verify(const archiver::Wish& wish, archiver::Part part, unsigned th
 
 Source& Origin::source() { return scan_ ? static_cast<Source&>(*scan_) : snapshot_.value(); }
 
-Prefixes Origin::whole_prefixes(const Prefixes& present) const {
-  const Prefixes all{""};
-  return archive_ ? snapshot_.value().snapshot().whole_prefixes({present, all}) : all;
-}
-
 }  // namespace tessera::backup

@@ -31,8 +31,9 @@ class Origin {
   Archiving archiving() const { return snapshot_ ? snapshot_->snapshot().archiving : Archiving(); }
   // Whether an archive knows of a backup of its cluster.
   bool knows_of_backup() const { return snapshot_ && snapshot_->snapshot().was_backed_up; }
-  // A key with one of these did not exist, if this lacks it. `present` are those that the cluster archives.
-  Prefixes whole_prefixes(const Prefixes& present) const;
+  std::optional<Prefixes> whole_prefixes(const std::vector<Prefixes>& guesses) const {
+    return snapshot_.value().snapshot().whole_prefixes(guesses);
+  }
 
  private:
   net::Descriptor spool_;

@@ -222,8 +222,13 @@ bool would_give_up_an_archive(Admin& admin, const ClusterStatus& status) {
   const Spec spec = admin.spec();
   const bool is_new =
       spec.starts_lost != 0 && std::ranges::none_of(status.shards, &ShardStatus::losses_settled);
+  // The count of lost keys includes those that have been given up.
+  const auto has_more = [](const ShardStatus& shard) {
+    return shard.has_new_losses() ||
+           (shard.report.lost_keys != 0 && shard.losses_settled == shard.losses_accepted);
+  };
   return may_have_an_archive(admin, is_new) &&
-         (awaits_archive(status, spec) || std::ranges::any_of(status.shards, &ShardStatus::has_new_losses));
+         (awaits_archive(status, spec) || std::ranges::any_of(status.shards, has_more));
 }
 
 void accept_loss(const Options& options) {

@@ -220,7 +220,7 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
                   true, tally);
   const Spec spec = admin.spec();
   if (spec.losses_accepted != loss) throw std::runtime_error("another loss has been accepted meanwhile");
-  const Prefixes prefixes = source.snapshot().whole_prefixes({spec.archiving.prefixes});
+  const Prefixes prefixes = source.snapshot().whole_prefixes({spec.archiving.prefixes}).value_or(Prefixes());
   if (source.snapshot().was_backed_up) note_backup(admin);
   if (settings_.no_backup) settle_loss(admin, loss);
   const bool has_ended = settings_.no_backup || finish_refill(admin, {loss, prefixes});

@@ -1,5 +1,7 @@
 #include "cli/local_archive.h"
 
+#include <regex>
+
 #include "backup/archive_disks.h"
 #include "backup/folder_disk.h"
 #include "backup/restore.h"
@@ -20,10 +22,13 @@ constexpr const char* kNext = "next";
 std::vector<std::string> folders_of(const fs::path& link) {
   std::vector<std::string> folders;
   if (!fs::is_symlink(link)) return folders;
-  for (const char* node : local::kArchivers) {
-    const fs::path folder = link.parent_path() / node / fs::read_symlink(link).filename();
-    if (fs::exists(folder)) folders.push_back(folder);
+  // Its user may have started more than the usual ones.
+  for (const fs::path& node : fs::directory_iterator(link.parent_path())) {
+    const fs::path folder = node / fs::read_symlink(link).filename();
+    if (std::regex_match(node.filename().string(), std::regex(R"(archiver-\d+)")) && fs::exists(folder))
+      folders.push_back(folder);
   }
+  std::ranges::sort(folders);
   return folders;
 }
 
@@ -69,22 +74,23 @@ bool has_archive(const local::ClusterDir& dir) {
   return fs::is_symlink(dir.archive_path() / kCurrent) || is_whole(dir.archive_path() / kNext);
 }
 
-void take_over_archive(const local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
-                       bool allows_older) {
+void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
+                       const archiver::Wish& wish) {
   Admin admin(config);
   const fs::path root = dir.archive_path();
-  settle_on_one_archive(root, allows_older);
+  settle_on_one_archive(root, wish.allows_older);
   if (has_archive(dir)) {
     const std::vector<std::string> folders = folders_of(root / kCurrent);
     if (!is_whole(root / kCurrent))
       throw std::invalid_argument("the archive is gone or damaged; to start with no keys, remove " +
                                   (root / kCurrent).string());
-    if (folders.size() < std::size(local::kArchivers))
-      admit_older("an archiver's folder is gone", allows_older);
+    for (const char* node : local::kArchivers) {
+      const fs::path folder = root / node / fs::path(folders.front()).filename();
+      if (!fs::exists(folder)) admit_older(folder.string() + " is gone", wish.allows_older);
+    }
     const backup::ArchiveDisks disks(folders, {});
-    backup::SnapshotSource source(
-        backup::usual_threads(),
-        std::bind_front(&backup::ArchiveDisks::read, &disks, archiver::Wish{.allows_older = allows_older}));
+    backup::SnapshotSource source(backup::usual_threads(),
+                                  std::bind_front(&backup::ArchiveDisks::read, &disks, wish));
     backup::Restored tally;
     backup::restore(config.client, source, backup::usual_threads(), true, true, tally);
     settle_loss(admin, 1);
@@ -95,7 +101,7 @@ void take_over_archive(const local::ClusterDir& dir, const Config& config, std::
   fs::create_directory_symlink(
       fs::path(local::kArchivers[0]) / archiver::folder_of(admin.spec().geometry.cluster_id), root / kNext);
   sync_folder(root);
-  start_archiving(admin, {std::move(archivers), {""}}, Waiting());
+  start_archiving(admin, {std::move(archivers), {""}}, Waiting(), [&] { dir.require_all_running(); });
   settle_on_one_archive(root, false);
 }
 

@@ -1,6 +1,7 @@
 // The archive of a cluster from `tessera up --archive`.
 #pragma once
 
+#include "archive/snapshot.h"
 #include "cli/admin.h"
 #include "local/cluster_dir.h"
 
@@ -10,7 +11,7 @@ bool has_archive(const local::ClusterDir& dir);
 
 // Gives a new cluster the keys of the last one that was archived in this folder, and archives it in that
 // one's place. If it is interrupted, the next call starts from those keys, or from all that was synced since.
-void take_over_archive(const local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
-                       bool allows_older);
+void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
+                       const archiver::Wish& wish);
 
 }  // namespace tessera::cli

@@ -26,7 +26,7 @@ struct Options {
   uint32_t groups = 1;
   uint32_t racks = 0;
   bool archive = false;
-  bool allows_older = false;
+  archiver::Wish wish;
   SpecOptions shape;
   std::string node;
   std::map<std::string, std::string> relays;
@@ -62,7 +62,7 @@ void bring_up_archive(ClusterDir& dir, const Options& options, const Config& con
     addresses.push_back(dir.launch(node));
     await("the archivers to listen", [&] { return dir.ready(node); });
   }
-  take_over_archive(dir, config, std::move(addresses), options.allows_older);
+  take_over_archive(dir, config, std::move(addresses), options.wish);
 }
 
 ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& config, const Spec& spec) {
@@ -178,8 +178,10 @@ void add_local_commands(CLI::App& app) {
                    "Servers stay awake this long after each message (default: 0)");
   begin.add_flag("--archive", options->archive,
                  "Keep every key on disk in DIR, and bring back those that are there");
-  begin.add_flag("--allow-older", options->allows_older,
+  begin.add_flag("--allow-older", options->wish.allows_older,
                  "Go on with a sound copy of the archive, although a damaged one may have more");
+  begin.add_flag("--allow-torn", options->wish.allows_torn,
+                 "Go on although the archive has a transaction only in part, and name its keys");
   begin.add_option("--keepers", options->keepers, "Keepers (default: 2)")->check(from_one_to(256));
   begin.add_option("--groups", options->groups, "Coding groups to deal the servers into (default: 1)")
       ->check(from_one_to(512));

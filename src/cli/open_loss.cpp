@@ -17,9 +17,15 @@ bool is_being_given_up(const ClusterStatus& status) {
   });
 }
 
+// The keepers go on with their streams until they have heard of a change.
+constexpr uint64_t kUntilHeardMs = 5000;
+
 // The names of notes in etcd. None may be the start of another.
 constexpr const char* kDropped = "archiver-dropped";
 constexpr const char* kUnlisted = "unlisted-archive";
+constexpr const char* kPrefixDropped = "prefix-dropped";
+constexpr const char* kLastStep = "last-step";
+constexpr const char* kHeard = "change-heard";
 constexpr const char* kParts = "parts";
 std::string part_name(uint32_t index) { return "part/" + std::to_string(index) + "/"; }
 
@@ -31,23 +37,29 @@ uint64_t read_number(Admin& admin, const char* name) {
   return std::stoull("0" + admin.read_note(key_of(admin, name)));
 }
 
+void write_number(Admin& admin, const char* name, uint64_t number) {
+  admin.write_notes({{key_of(admin, name), std::to_string(number)}});
+}
+
 std::optional<BackupsPart> read_part(Admin& admin, const std::string& key, uint64_t loss) {
   const auto part = archive::decode<BackupsPart>(admin.read_note(key));
   return part && part->loss == loss ? part : std::nullopt;
 }
 
-// The keepers may have much to do, so it gives up only once some shard has been without one for long.
+// The keepers may have much to do, so it gives up only once they have long been unable to do it.
 void await_keepers(Admin& admin, const std::function<bool(const ShardStatus&)>& is_pending,
                    const char* work) {
   Patience patience = Waiting().patience();
-  patience.progress = [show = patience.progress, heard_at = backup::Clock::now()](
+  patience.progress = [work, show = patience.progress, heard_at = backup::Clock::now()](
                           const ClusterStatus& status, const std::string& awaited) mutable {
     backup::check_interruption();
-    if (status.verdict.status == TESSERA_OK && status.unattended_shards() == 0)
+    if (awaited == work && status.unattended_shards() == 0 &&
+        std::ranges::none_of(status.shards, &ShardStatus::has_new_losses))
       heard_at = backup::Clock::now();
     if (backup::Clock::now() - heard_at > backup::kPatience)
       throw backup::Failure(TESSERA_UNAVAILABLE,
-                            "stopped waiting for the keepers, which will end the restore when they return");
+                            "stopped waiting for the keepers, which will end the restore when they can. "
+                            "`tessera status` says more");
     show(status, awaited);
   };
   const auto pending = [&](const ClusterStatus& status) {
@@ -107,8 +119,26 @@ void settle_loss(Admin& admin, uint64_t loss) {
   await_keepers(admin, clears, "the keepers are clearing what is still lost");
 }
 
-void note_dropped_archiver(Admin& admin) {
-  admin.write_notes({{key_of(admin, kDropped), std::to_string(admin.look().now_ms)}});
+void note_change(Admin& admin, const Archiving& before, const Archiving& after) {
+  const auto note = [&](const char* name) { write_number(admin, name, admin.look().now_ms); };
+  const auto stays = [&](const std::string& address) {
+    return std::ranges::count(after.archivers, address) != 0;
+  };
+  if (!std::ranges::all_of(before.archivers, stays)) {
+    note(kDropped);
+  } else if (const uint64_t dropped_ms = read_number(admin, kDropped);
+             dropped_ms != 0 && after.archivers.size() > before.archivers.size()) {
+    // One that returns has got batches until the keepers heard that it was dropped, and none since.
+    const uint64_t heard_ms = read_number(admin, kHeard);
+    heard_ms >= dropped_ms ? write_number(admin, kDropped, heard_ms) : note(kDropped);
+  }
+  if (!covers(after.prefixes, before.prefixes)) note(kPrefixDropped);
+}
+
+void note_change_heard(Admin& admin, uint64_t time_ms) { write_number(admin, kHeard, time_ms); }
+
+bool may_have_dropped_prefixes(Admin& admin, uint64_t time_ms) {
+  return time_ms < read_number(admin, kPrefixDropped) + kUntilHeardMs;
 }
 
 uint64_t archiver_dropped_at(Admin& admin) {
@@ -117,10 +147,8 @@ uint64_t archiver_dropped_at(Admin& admin) {
 }
 
 void note_unlisted_archive(Admin& admin, uint64_t time_ms) {
-  // The keepers go on with an archiver until they have heard that it is dropped.
-  constexpr uint64_t kUntilHeardMs = 5000;
   if (time_ms > std::max(read_number(admin, kDropped) + kUntilHeardMs, read_number(admin, kUnlisted)))
-    admin.write_notes({{key_of(admin, kUnlisted), std::to_string(time_ms)}});
+    write_number(admin, kUnlisted, time_ms);
 }
 
 bool may_have_an_archive(Admin& admin, bool is_new) {
@@ -159,10 +187,22 @@ std::optional<BackupsPart> parts_so_far(Admin& admin, uint64_t loss) {
   return all;
 }
 
+bool is_backed_up(Admin& admin) {
+  return !admin.read_note(backed_up_key(admin.spec().geometry.cluster_id)).empty();
+}
+
+void note_last_step(Admin& admin, const BackupsPart& part) {
+  admin.write_notes({{key_of(admin, kLastStep), archive::encode(part)}});
+}
+
+std::optional<BackupsPart> last_step(Admin& admin, uint64_t loss) {
+  return read_part(admin, key_of(admin, kLastStep), loss);
+}
+
 Prefixes owed_prefixes(Admin& admin, uint64_t loss) {
   const Spec spec = admin.spec();
   // If the archive lacks one of these, etcd may be too old to know of the backups.
-  if (admin.read_note(backed_up_key(spec.geometry.cluster_id)).empty()) return spec.archiving.prefixes;
+  if (!is_backed_up(admin)) return spec.archiving.prefixes;
   return backups_part(admin, loss).value_or(BackupsPart{.left_out = {""}}).left_out;
 }
 
@@ -186,7 +226,9 @@ bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_ar
   const Refill done = admin.spec().refill;
   if (needs_archive && done.loss != part.loss) return false;
   if (!covers(done.loss == part.loss ? done.prefixes : Prefixes(), part.left_out)) return false;
+  note_last_step(admin, part);
   settle_loss(admin, part.loss);
+  note_last_step(admin, {});
   return true;
 }
 

@@ -46,8 +46,12 @@ constexpr const char* kOthersAwaitBackup =
     "give "
     "them up with `tessera restore --finish`";
 
+// Call it before the spec changes.
+void note_change(Admin& admin, const Archiving& before, const Archiving& after);
+void note_change_heard(Admin& admin, uint64_t time_ms);  // By every keeper.
+// Whether a copy from that time may have prefixes that are no longer archived.
+bool may_have_dropped_prefixes(Admin& admin, uint64_t time_ms);
 // An archiver that has left the list may have synced writes that no copy from before that time has.
-void note_dropped_archiver(Admin& admin);
 // In the cluster's Unix milliseconds, or 0. Once all have been dropped, it is later than any copy.
 uint64_t archiver_dropped_at(Admin& admin);
 // An archiver has a copy up to that time, although etcd lists none. So etcd may be older than the archive.
@@ -59,11 +63,15 @@ bool awaits_archive(const ClusterStatus& status, const Spec& spec);
 
 // From now on, the archive alone ends no loss unless it has every prefix.
 void note_backup(Admin& admin);
+bool is_backed_up(Admin& admin);
 // Empty if no backup has been restored since that loss.
 std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss);
 // The same of a restore in parts, which counts only once it is finished. It has left out what any part has.
 void note_part(Admin& admin, archiver::Part which, const BackupsPart& part);
 std::optional<BackupsPart> parts_so_far(Admin& admin, uint64_t loss);
+// A backup's restore that has ended that loss, and was cut short before it could say so.
+void note_last_step(Admin& admin, const BackupsPart& part);
+std::optional<BackupsPart> last_step(Admin& admin, uint64_t loss);
 // The prefixes that no backup has brought back since that loss, although one may have such keys.
 Prefixes owed_prefixes(Admin& admin, uint64_t loss);
 

@@ -4,35 +4,14 @@
 #include <unordered_set>
 
 #include "backup/filtered_source.h"
-#include "backup/origin.h"
-#include "cli/bulk_command.h"
 #include "cli/commands.h"
-#include "cli/open_loss.h"
+#include "cli/restore_share.h"
 #include "keeperd/commands.h"
 
 namespace tessera::backup {
 namespace {
 
-struct Flags : BulkFlags {
-  std::vector<std::string> names;
-  bool overwrite = false;
-  bool keep_existing = false;
-  bool check = false;
-  bool finish = false;
-  bool allow_older = false;
-  bool allow_torn = false;
-  bool without_archive = false;
-  std::vector<std::string> keys;
-  std::vector<std::string> prefixes;
-  std::string at;
-
-  bool chooses() const { return !keys.empty() || !prefixes.empty(); }
-  bool is_whole() const { return part.count == 1 && !chooses(); }
-  bool wants(Bytes key) const {
-    return !chooses() || std::ranges::count(keys, key) != 0 ||
-           std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
-  }
-};
+using Flags = RestoreFlags;
 
 uint64_t parse_time(const std::string& text) {
   std::smatch parts;
@@ -114,40 +93,11 @@ void replace_unseen_keys(const Flags& flags, ClientSettings client, Source& sour
   delete_keys(client, {stale.begin(), stale.end()});
 }
 
-// The archive may have ended that loss, and then those of its keys that are absent have been deleted.
-bool follows_a_loss(const Flags& flags, const cli::OpenLoss& loss) {
-  return loss.number == 0 && loss.last_number != 0 && flags.keep_existing && !flags.chooses() &&
-         !flags.without_archive;
-}
-
-// A backup's older values would keep the archive's out, and so would the end of the loss. `noted` is what the
-// backup's cluster archived.
-Prefixes left_to_the_archive(const Flags& flags, const cli::OpenLoss& loss, const Prefixes& noted) {
-  if (flags.without_archive) return {};
-  const Spec& spec = loss.spec;
-  if (loss.number == 0) return follows_a_loss(flags, loss) ? spec.archiving.prefixes : Prefixes();
-  if (!loss.awaits_archive()) return spec.refill.prefixes;
-  if (spec.refill.loss != 0) return common_prefixes(spec.archiving.prefixes, spec.refill.prefixes);
-  // The cluster may be new, or its etcd older than the backup. But a part with no etcd cannot tell
-  // `--finish` what it has left out.
-  const bool goes_by_backup =
-      spec.archiving.archivers.empty() && (loss.is_of_new_cluster || flags.is_whole());
-  return goes_by_backup ? noted : spec.archiving.prefixes;
-}
-
 // Whether the loss must stay open for an archive whose prefixes etcd does not know.
 bool may_await_an_archive(const Flags& flags, cli::Admin& admin, const cli::OpenLoss& loss) {
   const bool is_unknown = loss.is_of_new_cluster || (loss.took_all && loss.spec.archiving.archivers.empty());
   return is_unknown && loss.awaits_archive() && !flags.without_archive &&
          cli::may_have_an_archive(admin, loss.is_of_new_cluster);
-}
-
-// Whether a backup may have written keys of those prefixes, which no client has seen. After an earlier refill
-// the spec knows which are the archive's.
-bool follows_a_backup(const cli::OpenLoss& loss, const std::optional<cli::BackupsPart>& backup,
-                      const Prefixes& whole) {
-  return loss.spec.refill.loss == 0 &&
-         (loss.is_of_new_cluster || (loss.took_all && backup && !covers(backup->left_out, whole)));
 }
 
 // What a restore writes to a lost key keeps any better copy out. So it must have every confirmed write.
@@ -244,30 +194,19 @@ void restore_from(const Flags& flags, Origin& origin) {
   if (is_awaited && flags.at.empty() && origin.is_archive()) insist_on_latest(flags, loss, origin, wish);
   origin.verify(wish, flags.part, flags.threads);
 
-  const bool fills_new_cluster = admin && loss.is_of_new_cluster && origin.is_archive();
-  const Prefixes whole = origin.whole_prefixes(fills_new_cluster ? cli::owed_prefixes(*admin, loss.number)
-                                                                 : loss.spec.archiving.prefixes);
-  const Prefixes left_out =
-      origin.is_archive() ? Prefixes() : left_to_the_archive(flags, loss, origin.archiving().prefixes);
+  const Share share = find_share(flags, config, loss, origin);
+  const Prefixes& whole = share.whole;
+  const Prefixes& left_out = share.left_out;
   if (part_admin) cli::note_part(*part_admin, flags.part, {loss.number, left_out, origin.time_ms()});
-  std::optional<cli::BackupsPart> backup;
-  if (admin && origin.is_archive()) {
-    backup = cli::backups_part(*admin, loss.number);
-    if (!backup) backup = cli::parts_so_far(*admin, loss.number);
-    if (origin.knows_of_backup()) cli::note_backup(*admin);
-  }
-  // Where both have a prefix, the newer one says which of its keys exist.
-  const bool is_older = backup && backup->taken_at_ms > origin.time_ms();
-  const bool yields = is_older && !flags.overwrite;
-  const Prefixes own = yields ? backup->left_out : Prefixes{""};
-  const auto is_own = [&](Bytes key) { return has_prefix(own, key) && !has_prefix(left_out, key); };
-  FilteredSource source(origin.source(), is_own, false);
+  if (admin && origin.knows_of_backup()) cli::note_backup(*admin);
+  const auto is_own = std::bind_front(&Share::has, &share);
+  SharedSource source(origin.source(), share);
   Restored tally;
   try {
     if (!flags.keep_existing && flags.is_whole()) sweep(config.client, "", Sweep::kIdsOfAbsentKeys, is_own);
     if (flags.chooses()) {
       put_back(flags, config, source, whole, left_out, tally);
-    } else if (admin && origin.is_archive() && !is_older && follows_a_backup(loss, backup, whole)) {
+    } else if (share.replaces) {
       replace_unseen_keys(flags, config.client, source, whole, tally);
     } else {
       restore(config.client, source, flags.threads, flags.overwrite, loss.number != 0, tally);
@@ -295,8 +234,10 @@ void restore_from(const Flags& flags, Origin& origin) {
   if (loss.number == 0 && !left_out.empty())
     std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
                  "deleted.\n";
-  if (yields && !covers(backup->left_out, whole))
-    std::cout << "The backup is newer than the archive, so the keys that it covers were left alone.\n";
+  if (share.is_repeat) cli::note_last_step(admin.emplace(config), {});
+  if (share.yields)
+    std::cout
+        << "The archive is older than the backup or the prefixes, so some keys were left to the backup.\n";
   if (is_awaited && !has_ended) tell_next_step(flags, loss, origin, left_out);
 }
 

@@ -104,7 +104,7 @@ inline void Planner::apply_plain(const Submission& request) {
 
 Cause Planner::attempt(const Submission& request) {
   if (request.outlasted_id) return kOutlastedId;
-  if (given_.refills && given_.current != nullptr && !intent_is_lost_) return kNotLost;
+  if (given_.refills && given_.current != nullptr && !intent_is_lost_) return keep_from_refill(request);
   State next;
   const Cause verdict = evaluate(request, next);
   if (next.declined && request.has_id && !was_declined(request) && !TESSERA_MUTANT(decline_is_not_stored))
@@ -120,6 +120,17 @@ Cause Planner::attempt(const Submission& request) {
   outcome().wrote_last = state_.present;
   outcome().repeatable = request.has_id || request.forgets_ids;
   return {};
+}
+
+// The record may be from a newer backup, which had no request ids.
+Cause Planner::keep_from_refill(const Submission& request) {
+  if (request.op != TESSERA_DELETE || request.restored_ids.empty() || !guard_.empty() || given_.level < 4)
+    return kNotLost;
+  const size_t before = plan_.ids.size();
+  restore_ids(request);
+  for (RequestId& id : std::span(plan_.ids.data(), plan_.ids.size() - before)) id.wrote_value = false;
+  changed_ = changed_ || plan_.ids.size() > before;
+  return kNotLost;
 }
 
 // An earlier request that changed nothing would run again on top of this one.
@@ -189,18 +200,22 @@ Cause Planner::find_room_for_note() const {
   return fits ? Cause{} : kTooManyIds;
 }
 
+void Planner::restore_ids(const Submission& request) {
+  // A key that was absent then, and is left so, has had nothing rolled back. It keeps its later ids.
+  const bool adds =
+      request.op == TESSERA_DELETE && request.condition == TESSERA_IF_ABSENT && !request.restored_ids.empty();
+  if (!adds) plan_.ids.clear();
+  plan_.new_ids = 0;
+  for (size_t end = request.restored_ids.size(); end > 0; end -= sizeof(RequestId)) {
+    const auto id = load<RequestId>(&request.restored_ids[end - sizeof(RequestId)]);
+    if (adds && (remembered(id) != nullptr || plan_.ids.size() >= given_.max_request_ids)) continue;
+    if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.insert(plan_.ids.begin(), id);
+  }
+}
+
 void Planner::remember_id(const Submission& request) {
   if (request.forgets_ids) {
-    // A key that was absent then, and is left so, has had nothing rolled back. It keeps its later ids.
-    const bool adds = request.op == TESSERA_DELETE && request.condition == TESSERA_IF_ABSENT &&
-                      !request.restored_ids.empty();
-    if (!adds) plan_.ids.clear();
-    plan_.new_ids = 0;
-    for (size_t end = request.restored_ids.size(); end > 0; end -= sizeof(RequestId)) {
-      const auto id = load<RequestId>(&request.restored_ids[end - sizeof(RequestId)]);
-      if (adds && (remembered(id) != nullptr || plan_.ids.size() >= given_.max_request_ids)) continue;
-      if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.insert(plan_.ids.begin(), id);
-    }
+    restore_ids(request);
   } else if (request.has_id) {
     add_id(request.id, true);
   }

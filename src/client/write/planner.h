@@ -50,7 +50,9 @@ class Planner {
   Cause change_lease(const Submission& request, State& next);
   Cause find_room_for_note() const;
   Cause find_room_for_id(const Submission& request) const;
+  Cause keep_from_refill(const Submission& request);
   void remember_id(const Submission& request);
+  void restore_ids(const Submission& request);
   void add_id(RequestId id, bool wrote_value);
   void replace(State next);
   void take_last_place();
