@@ -357,7 +357,8 @@ class Keeper::Impl {
     for (auto& [shard, worker] : workers_) {
       worker.tenure.relieved = owners.empty() || owners[shard] != seat;
       // Two keepers that are to swap shards may have no room for one more worker.
-      if (worker.stuck || (worker.tenure.holds && unattended_ == 0)) {
+      if (worker.stuck ||
+          (worker.tenure.holds && unattended_ == 0 && !TESSERA_MUTANT(hand_over_without_etcd))) {
         worker.let_go_at = Time::max();
       } else if (worker.tenure.relieved) {
         worker.let_go_at = std::min(worker.let_go_at, env_.now());
@@ -365,8 +366,7 @@ class Keeper::Impl {
       if (worker.let_go_at != Time::max()) etcd_.read_soon();
     }
     // A successor needs etcd, whose silence takes seconds to show.
-    const Time had_etcd_at = TESSERA_MUTANT(hand_over_without_etcd) ? env_.now() : etcd_.read_at();
-    std::erase_if(workers_, [&](const auto& entry) { return entry.second.let_go_at <= had_etcd_at; });
+    std::erase_if(workers_, [&](const auto& entry) { return entry.second.let_go_at <= etcd_.read_at(); });
     unattended_ = 0;
     for (ShardId shard{}; shard < owners.size(); ++shard) {
       if (owners[shard] == seat && !workers_.contains(shard) && !start_worker_of(shard)) ++unattended_;

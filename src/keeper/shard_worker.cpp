@@ -3,11 +3,13 @@
 #include <list>
 
 #include "base/check.h"
+#include "format/archive.h"
 #include "format/offspring.h"
 #include "format/vote_only.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
 #include "keeper/failover/failover.h"
+#include "keeper/membership/awake_clock.h"
 #include "keeper/membership/follow_spec.h"
 #include "keeper/repair/losses.h"
 #include "keeper/scheduler.h"
@@ -21,6 +23,7 @@ constexpr Duration kLongestRetry = 1s;
 constexpr Duration kBetweenClaims = 200ms;
 // Longer than keepers take to agree again on who has which shard.
 constexpr Duration kAfterDeposal = 1s;
+constexpr Duration kBetweenLooks = 1s;
 constexpr Duration kBetweenMoves = 1s;
 // A child that has not served by then may need etcd.
 constexpr Duration kLongestFirstPause = 1s;
@@ -33,6 +36,7 @@ class Worker final : public KeeperHost::Running {
         owner_(context, shard, context.board.read()->spec.geometry),
         disturbed_(context.env) {
     tasks_.spawn(watch());
+    tasks_.spawn(look_for_a_successor());
     tasks_.spawn(run());
   }
 
@@ -45,6 +49,7 @@ class Worker final : public KeeperHost::Running {
     owner_.inherit(std::move(first));
     scheduler_.emplace(owner_);
     tasks_.spawn(watch());
+    tasks_.spawn(look_for_a_successor());
     tasks_.spawn(run());
   }
 
@@ -130,9 +135,21 @@ class Worker final : public KeeperHost::Running {
     was_relieved_ = false;
   }
 
+  // A successor takes most voters over. A worker that does not reach those must hear of it from etcd.
+  Task<> look_for_a_successor() {
+    for (;;) {
+      co_await sleep_for(env_, until_next(env_, kBetweenLooks));
+      if (!tenure_.relieved || !scheduler_ || owner_.servers().holds_most_voters()) continue;
+      const auto entries = co_await owner_.context().coordinator.list(view_key(owner_.shard()));
+      if (entries) etcds_term_ = archive::decode<View>(value_of(*entries)).value_or(View{}).term;
+    }
+  }
+
   void tell_of_hold() {
-    tenure_.holds = (scheduler_ && !owner_.deposed() && owner_.servers().holds_most_voters()) ||
-                    std::ranges::any_of(wards_, [](const Worker& ward) { return ward.tenure_.holds.load(); });
+    const bool was_claimed = etcds_term_ > owner_.view().term || TESSERA_MUTANT(hand_over_without_quorum);
+    tenure_.holds =
+        (scheduler_ && !owner_.deposed() && (!was_claimed || owner_.servers().holds_most_voters())) ||
+        std::ranges::any_of(wards_, [](const Worker& ward) { return ward.tenure_.holds.load(); });
   }
 
   bool lacks_data(const View& view) {
@@ -370,6 +387,7 @@ class Worker final : public KeeperHost::Running {
   Tenure wardship_{.relieved = true, .holds = true};
   Tenure& tenure_;
   bool was_relieved_ = false;  // In this term. Another keeper may have claimed the shard, and died.
+  uint64_t etcds_term_ = 0;
   ShardTerm owner_;
   std::optional<Scheduler> scheduler_;
   Signal disturbed_;

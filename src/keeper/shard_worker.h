@@ -12,7 +12,7 @@ namespace tessera {
 // other.
 struct Tenure {
   std::atomic<bool> relieved = false;  // The worker must not claim the shard.
-  std::atomic<bool> holds = false;     // It could fail the shard over, or is taking it.
+  std::atomic<bool> holds = false;     // It has the shard and no successor, or is taking it.
 };
 
 // `tenure` must outlive the worker.

@@ -88,6 +88,19 @@ void etcd_fails_as_a_shard_changes_keepers(Stage& stage) {
       [&] { return count_shards(stage).size() == 2 && first.health().shards == 1; }, 8s);
 }
 
+void a_shard_falls_to_a_keeper_while_most_servers_pause(Stage& stage) {
+  stage.put_some();
+  stage.world.run_for(3s);
+  const std::array paused{&stage.home(), &stage.standby(), stage.bystanders().back()};
+  for (ServerProcess* server : paused) server->machine.pause();
+  KeeperProcess& second = stage.add_keeper();
+  stage.await("a shard falls to the second keeper", [&] { return second.health().shards > 0; });
+  stage.world.run_for(3s);
+  stage.etcd.machine().pause();
+  for (ServerProcess* server : paused) server->machine.resume();
+  expect_a_failover_without_etcd(stage);
+}
+
 // One keeper regains etcd sooner, and takes the other's shard for a moment.
 void etcd_falls_silent_twice(Stage& stage) {
   stage.put_some();
@@ -675,11 +688,15 @@ std::vector<Story> membership_stories() {
   return {
       {"AKeepersDeathMovesOnlyItsOwnShards", a_keepers_death_moves_only_its_own_shards, {.shards = 4}, {}},
       {"AKeeperPausesAsEtcdFallsSilent", a_keeper_pauses_as_etcd_falls_silent, {.shards = 2}, {}},
-      {"AKeeperIsCutOffAsEtcdFallsSilent",
-       a_keeper_is_cut_off_as_etcd_falls_silent,
+      {"AKeeperIsCutOffAsEtcdFallsSilent", a_keeper_is_cut_off_as_etcd_falls_silent, {.shards = 2}, {}},
+      {"EtcdFailsAsAShardChangesKeepers",
+       etcd_fails_as_a_shard_changes_keepers,
        {.shards = 2},
        {"hand_over_without_etcd"}},
-      {"EtcdFailsAsAShardChangesKeepers", etcd_fails_as_a_shard_changes_keepers, {.shards = 2}, {}},
+      {"AShardFallsToAKeeperWhileMostServersPause",
+       a_shard_falls_to_a_keeper_while_most_servers_pause,
+       {.shards = 2},
+       {"hand_over_without_quorum"}},
       {"EtcdFallsSilentTwice", etcd_falls_silent_twice, {.shards = 2}, {}},
       {"TheHomeAKeeperAndEtcdsLeaderGoTogether",
        the_home_a_keeper_and_etcds_leader_go_together,
