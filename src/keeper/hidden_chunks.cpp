@@ -63,7 +63,7 @@ Task<bool> bring_back(ShardOwner& owner, const Copy& copy, ChunkTable& table, ui
   round.cas(owner.link(copy), owner.layout().locate(copy, CopyLayout::chunk_entry(head)),
             table[head] ^ copy.mask(), entry.word() ^ copy.mask(), before);
   if (!co_await round || before != (table[head] ^ copy.mask())) co_return false;
-  owner.count(&Report::repairs);
+  // It counts as no repair, since an older keeper may only have left the fill.
   table[head] = entry.word();
   co_return true;
 }
