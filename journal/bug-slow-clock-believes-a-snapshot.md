@@ -13,4 +13,13 @@ By reasoning, it does not help a client that goes back together with its machine
 
 No fix can do without a wait for a keeper, because the client reads just what one would have read that opened at the instant of the snapshot. So this can be fixed, at that price. A beat that rides on the keepers' probes could cut the wait to 160 ms, and has not been tried.
 
+**A second attempt** passed the script and the library's tests, but was not run through the others, and so is not kept yet.
+
+- A client believes a server only once it has seen its stamp or its progress count rise on one connection. It asks for that again if its own wall clock has lost time while it looked away.
+- The worker whose turn it is raises the counts every 50 ms, so an open waits about that long.
+- A new keeper stamps nothing before it has read etcd's counts.
+
+It also stops a new client from believing a restore of half a second. About 25 stories open a client just after they stop the keeper, and pass once the stage replays the last stamp for each new client.
+Asking for a rise on every new connection would stop the gets of a writer that was cut in a pause in which the last keeper died. Other groups' clocks prove nothing, since they can go back too.
+
 **Tests.** The script, which is expected to fail.
