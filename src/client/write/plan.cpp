@@ -390,6 +390,8 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
     // Only its function's answer shows whether an update starts a lifetime.
     lacks_time = !input.time && planner.expires();
     if (request->op == TESSERA_UPDATE && input.has_taken_too_long && input.has_taken_too_long()) break;
+    // The next plan judges that value by a time after its publish.
+    if (input.has_taken_too_long && planner.stores_a_due_value()) break;
   }
   if (lacks_time) {
     planned.outcomes.clear();

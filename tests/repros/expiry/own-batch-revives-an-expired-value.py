@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A value that lands after its own expiry is absent, also for the same client's next write.
 
 A game puts a value that expires at a time 100 ms ahead, submits a write that removes the key's expiry, and
