@@ -21,6 +21,8 @@ constexpr Duration kLinger = 1ms;
 // How often the kernel is asked for what no event tells of.
 constexpr Duration kDoubtInterval = 2ms;
 constexpr Duration kCloseInterval = 50ms;
+// The ages that the kernel gives are no finer.
+constexpr Duration kLongestKernelTick = 10ms;
 // How long a proxy has to reject a connection's last reply. The next job may be held meanwhile, so this must
 // end before that job could have timed out.
 constexpr Duration kLastResetWithin = kShortestTimeout * 3 / 4;
@@ -120,6 +122,17 @@ void Connection::doubt_slow_writes() {
   wake_.soon();
 }
 
+// Its client's timeout has also run while it lay in the socket.
+void Connection::doubt_write_if_read_late() {
+  Turn& turn = session_.channel.turn();
+  if (!turn.time() || !socket_ || !std::exchange(is_arrival_undated_, false)) return;
+  const Duration age = socket_->since_received();
+  const Duration unread_for = age - (now() - last_arrival_);
+  if (unread_for <= kLongestKernelTick) return;
+  turn.take_by(*turn.time() - unread_for + kLongestKernelTick);
+  doubt_writes(Doubt::kSlow, now());
+}
+
 bool Connection::has_next_write() const {
   if (!jobs_.empty()) return session_.job_key.has_value();
   return is_next_ && resolved_ != nullptr && resolved_->has(Command::kWrites) && session_.authenticated &&
@@ -169,6 +182,7 @@ void Connection::on_readable() {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
     session_.channel.turn().note_arrival();
+    is_arrival_undated_ = true;
     client_waits_ = has_paused_ = false;
     active_ |= !session_.quitting;
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
@@ -225,6 +239,7 @@ void Connection::pump() {
   start_commands();
   if (end_of_input_ || has_noted_close_ || (!reading_ && session_.shared.closes.has_found(session_.id)))
     note_close();
+  doubt_write_if_read_late();
   if (!slow_.armed() && (!idle() || is_next_)) slow_.after(Turn::kPatience);
   control_shedding();
   if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {

@@ -36,6 +36,7 @@ class Connection final : StreamEvents, Guarded {
   // Holds the keys of the writes that are in flight or next. The client had sent them all by `arrived_by`.
   void doubt_writes(Doubt doubt, Time arrived_by);
   void doubt_slow_writes();
+  void doubt_write_if_read_late();
   Args next_args() const { return Envelope(parser_.args(in_.bytes())).words.from(1); }
   bool has_next_write() const;
   UnsettledKeys::Keys keys_of_next_write() const;
@@ -108,6 +109,7 @@ class Connection final : StreamEvents, Guarded {
   bool socket_drained_ = true;
   bool socket_full_ = false;
   bool end_of_input_ = false;  // The client has closed its side, and may have gone.
+  bool is_arrival_undated_ = false;
   bool has_noted_close_ = false;
   bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
   bool has_paused_ = false;    // The same for a shorter while, with all its replies read.

@@ -182,5 +182,22 @@ TEST_F(UnseenClose, ALaterWriteWaitsForAThreadThatHasYetToReadTheFirst) {
   EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
+TEST(UnsettledKeys, OnlyACrowdMakesASlowWriteMorePatient) {
+  UnsettledKeys all;
+  const UnsettledKeys::Keys keys{UnsettledKeys::key_of("a")};
+  const UnsettledKeys::Terms slow{.since = Time() + 1s, .since_in_a_crowd = Time() + 3s, .bars_reads = false};
+  const auto admits_at = [&](Duration turn) {
+    return all.admit(keys, {.turn = Time() + turn, .writes = true});
+  };
+  std::deque<UnsettledKeys::Hold> holds;
+  holds.emplace_back(all, 1, keys, slow);
+  EXPECT_FALSE(admits_at(2s));
+  while (holds.size() < 100) holds.emplace_back(all, holds.size() + 1, keys, slow);
+  EXPECT_TRUE(admits_at(2s));
+  EXPECT_FALSE(admits_at(4s));
+  holds.back().tighten({.since = Time()});  // Its client has left.
+  EXPECT_FALSE(admits_at(2s));
+}
+
 }  // namespace
 }  // namespace tessera::gateway

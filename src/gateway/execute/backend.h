@@ -44,9 +44,13 @@ class Backend {
   // The cluster's Unix time, by which keys expire.
   int64_t time_ms() { return poll_time_ms_ ? *poll_time_ms_ : client_.time_ms(); }
 
-  // What a get takes while nothing stalls.
+  // What a get takes at best, and under the present load while nothing stalls.
+  Duration best_round_trip() const { return best_probe_.value_or(0ns); }
   Duration round_trip() const { return std::ranges::min(probes_); }
-  void note_probe(Duration took) { probes_ = {probes_[1], probes_[2], took}; }
+  void note_probe(Duration took) {
+    probes_ = {probes_[1], probes_[2], took};
+    if (round_trip() > 0ns) best_probe_ = std::min(best_probe_.value_or(took), round_trip());
+  }
 
   Env& env() const { return loop_; }
   const Client& client() const { return client_; }
@@ -62,6 +66,7 @@ class Backend {
   std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
   size_t scanned_keys_ = 0;              // By the scans in flight.
   std::array<Duration, 3> probes_{};
+  std::optional<Duration> best_probe_;
   List<Place> line_;
   std::map<std::string, std::unique_ptr<Settling>> settling_;
   std::unique_ptr<net::Watch> watch_;

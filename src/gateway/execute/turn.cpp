@@ -59,8 +59,12 @@ void Turn::end() {
 void Turn::doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doubt,
                  const std::function<UnsettledKeys::Keys()>& keys) const {
   const bool has_left = doubt == Doubt::kLeft;
-  const Duration patience = std::max(kPatience, kRoundTripsOfABusyKey * backend_.round_trip());
-  const UnsettledKeys::Terms terms{.since = has_left ? time : time + patience, .bars_reads = has_left};
+  const auto since = [&](Duration round_trip) {
+    return has_left ? time : time + std::max(kPatience, kRoundTripsOfABusyKey * round_trip);
+  };
+  const UnsettledKeys::Terms terms{.since = since(backend_.best_round_trip()),
+                                   .since_in_a_crowd = since(backend_.round_trip()),
+                                   .bars_reads = has_left};
   if (!hold) hold.emplace(shared_.unsettled, connection_, keys(), terms);
   hold->tighten(terms);
 }

@@ -7,6 +7,7 @@ namespace tessera::gateway {
 namespace {
 
 constexpr size_t kMostListedKeys = 256;
+constexpr size_t kCrowd = 32;
 
 }  // namespace
 
@@ -45,7 +46,8 @@ void UnsettledKeys::Hold::withdraw() {
 }
 
 void UnsettledKeys::Hold::tighten(Terms terms) {
-  terms = {std::min(terms.since, terms_.since), terms.bars_reads || terms_.bars_reads};
+  terms = {std::min(terms.since, terms_.since), std::min(terms.since_in_a_crowd, terms_.since_in_a_crowd),
+           terms.bars_reads || terms_.bars_reads};
   if (terms == terms_) return;
   const std::scoped_lock lock(all_.mutex_);
   withdraw();
@@ -76,9 +78,15 @@ bool UnsettledKeys::admit(std::span<const Key> keys, const Asker& asker) {
     return hold.kept_ && std::ranges::count(*hold.kept_, key) == 0;
   };
   const auto is_free = [&](Key key) {
-    const auto end = by_key_.lower_bound({key, asker.turn, nullptr});
-    return std::all_of(by_key_.lower_bound({key, Time::min(), nullptr}), end,
-                       [&](const auto& each) { return passes(*std::get<Hold*>(each), key); }) &&
+    const auto first = by_key_.lower_bound({key, Time::min(), nullptr});
+    const auto last = by_key_.lower_bound({key, Time::max(), nullptr});
+    const bool is_crowded = std::ranges::next(first, kCrowd, last) != last;
+    return std::all_of(first, by_key_.lower_bound({key, asker.turn, nullptr}),
+                       [&](const auto& each) {
+                         Hold& hold = *std::get<Hold*>(each);
+                         return (is_crowded && hold.terms_.since_in_a_crowd >= asker.turn) ||
+                                passes(hold, key);
+                       }) &&
            std::ranges::all_of(large_, [&](Hold* hold) { return passes(*hold, key); });
   };
   if (!asked_.empty() || !std::ranges::all_of(keys, is_free) || (asker.writes && !is_free(kEveryKey)))

@@ -31,6 +31,7 @@ class UnsettledKeys {
   // of its own command, so no two commands wait for each other.
   struct Terms {
     Time since = Time::min();
+    Time since_in_a_crowd = since;  // For a key with more holds than one client's resends make.
     bool bars_reads = true;
 
     bool operator==(const Terms&) const = default;
