@@ -143,11 +143,12 @@ std::optional<IndexSizing::Wish> IndexSizing::wish_to_grow(const View& view, Tim
 }
 
 std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, Pressure pressure) const {
-  if (crowded_ >= least_scale(view) || pressure == Pressure::kToGrow || would_fill_before_its_turn(view, now))
-    return wish_to_grow(view, now);
+  const bool pressed = pressure == Pressure::kToShrink;
+  // No more keys come to a shard that has no room, however fast they came until now.
+  const bool fills = pressed ? keys_ + logged_ > most_keys(view) : would_fill_before_its_turn(view, now);
+  if (crowded_ >= least_scale(view) || pressure == Pressure::kToGrow || fills) return wish_to_grow(view, now);
 
   if (now < held_until_ && pressure == Pressure::kNone) return std::nullopt;
-  const bool pressed = pressure == Pressure::kToShrink;
   // Room that was taken for keys which never came goes back in full, as does room that records need.
   // Otherwise a rehash must gain much.
   const double least_load = grew_ahead_ || pressed ? loads_of(view).usual - 0.03 : loads_of(view).least;

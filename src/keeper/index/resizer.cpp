@@ -66,8 +66,9 @@ bool Resizer::will_make_room(uint64_t coming) const {
 }
 
 bool Resizer::shrinking_makes_room() const {
-  const auto wish = may_begin() ? find_wish() : std::nullopt;
-  return wish && wish->shrinks && budget_.has_room_for(1, wish->slots);
+  // Its next rehash may be of a crowded part, or stop short of that size.
+  return may_begin() && pressure() == IndexSizing::Pressure::kToShrink && find_wish() &&
+         budget_.has_room_for(1, slots_for(owner_.view(), skew_.weigh(segments_.totals().keys)));
 }
 
 IndexSizing::Pressure Resizer::pressure() const {

@@ -202,8 +202,7 @@ std::vector<Story> shortage_stories() {
       {"LargeValuesFollowALoadOfSmallKeys",
        large_values_follow_a_load_of_small_keys,
        {.servers = 4, .fold_age_ms = 10, .slots = 256, .log_bytes = 64 * kKiB, .max_segments = 256},
-       {},
-       "no put is refused while a smaller index"},  // oversized-index-refuses-puts
+       {}},
       {"OverwritesOutlastEtcdAfterAHomeIsLost", overwrites_outlast_etcd_after_a_failover<0>, small_table, {}},
       {"OverwritesOutlastEtcdAfterAStandbyIsLost",
        overwrites_outlast_etcd_after_a_failover<1>,
