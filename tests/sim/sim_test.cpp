@@ -178,11 +178,9 @@ TEST_P(Mutants, AreCaught) {
     if (std::ranges::count(story.catches, mutant) == 0) continue;
     // Whether the missing rule does harm may depend on where the seed puts things.
     Violation failure("it passes");
-    uint64_t seed = 0;
-    while (seed < 200 && !is_unsafe(failure.harm)) failure = play(story, ++seed, mutant).value_or(failure);
+    for (uint64_t seed = 1; seed <= kStorySeeds && !is_unsafe(failure.harm); ++seed)
+      failure = play(story, seed, mutant).value_or(failure);
     ASSERT_TRUE(is_unsafe(failure.harm)) << story.name << ": " << failure.what();
-    ASSERT_TRUE(seed <= kStorySeeds || !play(story, seed))
-        << "seed " << seed << " fails without the mutant too";
     return fmt::print("{} is caught by {}: {}\n", mutant, story.name, failure.what());
   }
   // A few hunts take minutes of one core, and would be left running long after all other tests.

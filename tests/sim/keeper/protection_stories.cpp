@@ -4,7 +4,7 @@
 #include "admin/servers.h"
 #include "format/vote_only.h"
 #include "keeper/space/group.h"
-#include "sim/stories.h"
+#include "sim/filling.h"
 
 namespace tessera::sim {
 namespace {
@@ -62,9 +62,11 @@ void expect_a_few_segments(Stage& stage) {
 }
 
 // The view has no member at that server's own address, and the shard has no other business there.
-template <bool kIsDrained>
+template <bool kIsDrained, bool kIsFull = false>
 void a_server_is_known_by_a_dead_ones_address_as_its_shard_leaves(Stage& stage) {
   store_a_few_segments(stage);
+  // Otherwise most seeds code the dead one's segments anew, and then need only the home's blocks.
+  if (kIsFull) take_every_free_extent(stage);
   ServerProcess& alive = stage.standby();
   ServerProcess& dead = *stage.bystanders().front();
   dead.kill();
@@ -381,6 +383,10 @@ std::vector<Story> protection_stories() {
        {}},
       {"AServerIsKnownByADeadOnesAddressAsItsShardLeavesAGroupThatStays",
        a_server_is_known_by_a_dead_ones_address_as_its_shard_leaves<false>,
+       {.servers = 3, .fold_age_ms = 10, .shards = 2},
+       {}},
+      {"AServerIsKnownByADeadOnesAddressAsItsShardLeavesAFullGroup",
+       a_server_is_known_by_a_dead_ones_address_as_its_shard_leaves<false, true>,
        {.servers = 3, .fold_age_ms = 10, .shards = 2},
        {"forget_own_address"}},
       {"AddressesChangeHandsInAGroupThatAShardHasLeft",

@@ -224,6 +224,7 @@ void a_client_opens_while_a_group_is_silent(Stage& stage) {
   game.kill();
 }
 
+template <bool kNeverRests>
 void a_crowd_takes_snapshots_of_busy_keys(Stage& stage) {
   Trader reader(stage);
   Trader writer(stage);
@@ -234,20 +235,19 @@ void a_crowd_takes_snapshots_of_busy_keys(Stage& stage) {
     board.push_back(step(TESSERA_GET, key));
   }
   int raises = 0;
-  const bool never_rests = stage.world.dice.one_in(2);
   const auto raise = [&] {
     writer.submit(step(TESSERA_INCREMENT, keys[stage.world.dice.below(keys.size())]));
   };
   writer.on_answer = [&](const Answer& answer) {
     raises += answer.status == TESSERA_OK ? 1 : 0;
-    if (never_rests) raise();
+    if (kNeverRests) raise();
   };
   for (const Bytes key : keys) writer.submit(step(TESSERA_INCREMENT, key));
   reader.machine.link_delay = 1ms;
   std::vector<std::pair<int, Stage::Pending>> snapshots;
-  while (snapshots.size() < 200) {
+  while (snapshots.size() < (kNeverRests ? 200 : 600)) {
     snapshots.emplace_back(raises, reader.submit(board, {.timeout_ms = 1000}));
-    if (!never_rests && stage.world.dice.one_in(2)) raise();
+    if (!kNeverRests && stage.world.dice.one_in(2)) raise();
     stage.world.run_for(1ms);
   }
   for (const auto& [raises_before, pending] : snapshots) {
@@ -290,9 +290,13 @@ std::vector<Story> transaction_turn_stories() {
       {"ASlowClientSlowsNobody", a_slow_client_slows_nobody<50, 150>, kBusy, {"never_dozes"}},
       {"ASlowClientFarAwaySlowsNobody", a_slow_client_slows_nobody<330, 400>, kBusy, {"long_turns_are_free"}},
       {"ACrowdTakesSnapshotsOfBusyKeys",
-       a_crowd_takes_snapshots_of_busy_keys,
+       a_crowd_takes_snapshots_of_busy_keys<true>,
        kLongLog,
-       {"snapshots_share_nothing", "adopts_an_older_snapshot"}},
+       {"snapshots_share_nothing"}},
+      {"ACrowdTakesSnapshotsOfKeysThatRestNowAndThen",
+       a_crowd_takes_snapshots_of_busy_keys<false>,
+       kLongLog,
+       {"adopts_an_older_snapshot"}},
   };
 }
 
