@@ -18,3 +18,5 @@ The script's 100 turns would have to take under two round trips each. A writer m
 needs the answer to the one before. To claim before the last publish, or to apply the increments of others, would need new words in the servers' memory.
 
 **Tests.** The script `slow-link-waits`, which is expected to fail. `TheHomeDiesOnASlowLink` holds six writers to 5 s.
+
+Seed 83009617 at `4c95e1e7` looks like the two seeds. With no fault, a log of 8 KiB and a slow keeper, an update ended 10.09 s after it was first offered. It had waited through a move and two rehashes, and for the log. It was not traced further.
