@@ -436,7 +436,7 @@ void a_rival_expires_one_of_two_keys_first(Stage& stage) {
   bidder.on_answer = [&](const Answer&) { bidder.submit(bid); };
   bidder.submit(bid);
   Steps pair{step(TESSERA_PUT, "offer", "a"), step(TESSERA_PUT, "escrow", "b")};
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0; round < 50; ++round) {
     const int64_t end_ms = game.store().latest_time_ms() + 10;
     for (tessera_request& put : pair) {
       put.expiry = TESSERA_EXPIRY_AT;
