@@ -267,6 +267,26 @@ void keys_are_deleted_before_a_refill(Stage& stage) {
   stage.ledger.history.clear();
 }
 
+void the_clocks_go_back_before_a_failover(Stage& stage) {
+  start_archiving(stage);
+  const auto set_clocks = [&](int64_t error_ms) {
+    for (ServerProcess& server : stage.servers) server.machine.set_wall_error(error_ms);
+    stage.world.run_for(5s);
+  };
+  stage.ledger.most_wall_error_ms = 600'000;
+  set_clocks(600'000);
+  stage.replace_keeper();
+  stage.world.run_for(10s);
+  set_clocks(0);
+  stage.home().kill();
+  for (ServerProcess* server : stage.bystanders()) server->machine.pause();
+  stage.world.run_for(1500ms);
+  for (ServerProcess& server : stage.servers) server.machine.resume();
+  stage.until_failover();
+  expect(stage.finish(stage.start(stage.client(), {.op = TESSERA_SYNC})).status == TESSERA_OK,
+         "the archivers still take the keeper's stream");
+}
+
 }  // namespace
 
 std::vector<Story> sync_stories() {
@@ -275,6 +295,7 @@ std::vector<Story> sync_stories() {
   folds_quickly.open_chunk_ms = kQuickFolding.open_chunk_ms;
   const Stage::Cast splits{.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 256, .most_splits = 1};
   return {
+      {"TheClocksGoBackBeforeAFailover", the_clocks_go_back_before_a_failover, {}, {}},
       {"AnotherClientsAdditionIsSynced", another_clients_addition_is_synced<false>, kTwoGroups},
       {"ACounterThatHasAKeysNameIsSynced",
        another_clients_addition_is_synced<true>,
