@@ -6,9 +6,9 @@
 
 **Cause.** They share a plan, which judges its own values by the time at which the first began.
 
-**Fix.** The plan now ends behind a request whose value may have expired by the time of planning. The next plan judges the stored value by a fresh time.
+**Fix.** The plan now ends behind a request whose value may have expired by the time of planning, or that gives the key a new fixed time to expire at. The next plan judges the stored value by a fresh time.
 
-**What remains.** By reading, writes that are held up for that long after they were planned, or that are planned again while in doubt, still share their record.
+**What remains.** By reading, a life or an update's expiry that passes between the planning and the publish is still seen by the plan's later writes. So is any expiry in a plan that is made again while in doubt.
 
 **Cost.** The later requests take one more write.
 

@@ -386,12 +386,15 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
   lacks_time =
       !input.time && (std::ranges::any_of(requests, needs_time) || (planner.expires() && !ignores_past));
   for (auto request = requests.begin(); request != requests.end() && !lacks_time; ++request) {
+    const int64_t earlier_expiry_ms = planner.expires_at_ms();
     planner.apply(*request);
     // Only its function's answer shows whether an update starts a lifetime.
     lacks_time = !input.time && planner.expires();
     if (request->op == TESSERA_UPDATE && input.has_taken_too_long && input.has_taken_too_long()) break;
-    // The next plan judges that value by a time after its publish.
-    if (input.has_taken_too_long && planner.stores_a_due_value()) break;
+    // A fixed time may pass before the publish. The next plan judges such a value by a time after that.
+    const bool fixes_a_time = request->expires_at_ms != 0 && !request->expiry_is_relative &&
+                              planner.expires_at_ms() != earlier_expiry_ms && !ignores_past;
+    if (input.has_taken_too_long && (fixes_a_time || planner.stores_a_due_value())) break;
   }
   if (lacks_time) {
     planned.outcomes.clear();

@@ -15,6 +15,7 @@ class Planner {
   bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
   // Whether the plan has given it a value that may have expired since the write began.
   bool stores_a_due_value() const { return last_writer_ && state_.present && ends_by(time_.latest_ms); }
+  int64_t expires_at_ms() const { return state_.expires_at_ms; }
   void finish();
 
  private:
