@@ -180,6 +180,7 @@ void a_lost_trade_is_in_no_file(Stage& stage, bool both_lose_keys) {
 
 void a_trade_is_folded_while_no_stream_flows(Stage& stage) {
   start_archiving(stage);
+  stage.world.run_for(1s);
   Trader trader(stage);
   expect(trader.call(step(TESSERA_SYNC, "any")).status == TESSERA_OK, "the archive is whole");
   stage.world.run_for(1s);
