@@ -58,8 +58,10 @@ void Holding::note(const BatchHeader& batch) {
 }
 
 bool Holding::is_behind(const Holding& other) const {
+  // A line from before this copy's last keeper may have counted its passes by a clock that was ahead.
+  const uint64_t top = own_.term < term() ? 0 : own_.top;
   return term() <= other.term() &&
-         std::max(own_.top, last_.last_whole_pass()) < std::min(other.last_.last_whole_pass(), until_ms_);
+         std::max(top, last_.last_whole_pass()) < std::min(other.last_.last_whole_pass(), until_ms_);
 }
 
 bool Holding::has_passes_of(const Line::Shard& line) const {

@@ -1,6 +1,7 @@
 // An archiver's files on a real disk.
 #include <gmock/gmock.h>
 
+#include "archive/copies.h"
 #include "archive/scrub.h"
 #include "archive/shard_files.h"
 #include "backup/folder_disk.h"
@@ -55,7 +56,7 @@ class ArchiveFiles : public testing::Test {
     for (const Entry& entry : entries) encode_entry(entry, payload);
     BatchHeader header{.previous = previous,
                        .stream = stream,
-                       .author = {3, 1'800'000'000'000},
+                       .author = {term, 1'800'000'000'000},
                        .number = ++number,
                        .payload_checksum = checksum(payload),
                        .payload_bytes = static_cast<uint32_t>(payload.size()),
@@ -105,9 +106,23 @@ class ArchiveFiles : public testing::Test {
   LineFiles line_files{disk, source.cluster_id};
   uint64_t lines = 0;
   uint64_t number = 1'800'000'000'010;
+  uint64_t term = 3;
   uint64_t stream = 1;
   uint64_t previous = 0;
 };
+
+TEST_F(ArchiveFiles, AnEarlierKeepersPassesDoNotHideThatACopyIsBehind) {
+  add_base({});
+  const Line::Shard line{
+      .slice = source.slice, .term = term, .stream = stream, .top = number + 100, .last_batch = number};
+  ++term;
+  add({}, BatchHeader::kEndsPass);
+  const Holding older(disk, source.cluster_id, line, UINT64_MAX);
+  add({}, BatchHeader::kEndsPass);
+  const Holding newer(disk, source.cluster_id, line, UINT64_MAX);
+  EXPECT_TRUE(older.is_behind(newer));
+  EXPECT_FALSE(newer.is_behind(older));
+}
 
 TEST_F(ArchiveFiles, MatchTheSampleOfFormat3) {
   const Buffer guard = Guard{.fenced = true}.encode();
