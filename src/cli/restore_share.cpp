@@ -29,7 +29,8 @@ Share share_of_refill(const RestoreFlags& flags, const Config& config, const cli
                       const Origin& archive) {
   cli::Admin admin(config);
   std::optional<cli::BackupsPart> backup = cli::backups_part(admin, loss.number);
-  if (!backup) backup = cli::parts_so_far(admin, loss.number);
+  const bool is_finished = backup.has_value();
+  if (!is_finished) backup = cli::parts_so_far(admin, loss.number);
   const bool has_backup = archive.knows_of_backup() || cli::is_backed_up(admin);
   const Prefixes& listed = loss.spec.archiving.prefixes;
   const std::optional<Prefixes> whole =
@@ -44,6 +45,7 @@ Share share_of_refill(const RestoreFlags& flags, const Config& config, const cli
   const bool is_older = backup && backup->taken_at_ms > archive.time_ms();
   if (is_older && !flags.overwrite) {
     share.own = backup->left_out;
+    share.adds_ids = is_finished;
   } else if (has_backup && !flags.overwrite && !listed.empty() && !loss.is_of_new_cluster &&
              cli::may_have_dropped_prefixes(admin, archive.time_ms())) {
     share.own = listed;
@@ -84,7 +86,7 @@ Prefixes left_to_the_archive(const RestoreFlags& flags, const cli::OpenLoss& los
 bool SharedSource::next(Block& block) {
   while (all_.next(block)) {
     std::erase_if(block.entries, [&](const Entry& entry) {
-      return !share_.has(entry.key) && (!share_.yields || share_.replaces || entry.request_ids.empty());
+      return !share_.has(entry.key) && (!share_.adds_ids || entry.request_ids.empty());
     });
     for (Entry& entry : block.entries) {
       if (!share_.has(entry.key))

@@ -34,6 +34,7 @@ struct Share {
   Prefixes left_out;       // and a backup leaves these to the archive.
   Prefixes whole{""};      // A key with one of these did not exist, if the source lacks it.
   bool yields = false;     // The archive has prefixes that are not its own.
+  bool adds_ids = false;   // A newer backup has brought back all keys of those prefixes.
   bool replaces = false;   // An older backup may have written the archive's keys, which no client has seen.
   bool is_repeat = false;  // Of a backup's restore that was cut short as it ended a loss.
 
@@ -50,7 +51,8 @@ bool follows_a_loss(const RestoreFlags& flags, const cli::OpenLoss& loss);
 // backup's cluster archived.
 Prefixes left_to_the_archive(const RestoreFlags& flags, const cli::OpenLoss& loss, const Prefixes& noted);
 
-// Of the keys that an archive leaves to a backup it gives just the request ids, because a scan has none.
+// Of the keys that a newer backup has brought back, an archive gives just the request ids, as a scan has
+// none. They would make a key absent that is still lost, and an older value lacks their requests.
 class SharedSource final : public Source {
  public:
   SharedSource(Source& all, const Share& share) : all_(all), share_(share) {}
