@@ -220,13 +220,14 @@ bool finish_refill(Admin& admin, Refill done) {
   return true;
 }
 
-bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_archive) {
+bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_archive,
+                            bool repeat_may_overwrite) {
   const uint64_t id = admin.spec().geometry.cluster_id;
   admin.write_notes({{backed_up_key(id), "yes"}, {left_out_key(id), archive::encode(part)}});
   const Refill done = admin.spec().refill;
   if (needs_archive && done.loss != part.loss) return false;
   if (!covers(done.loss == part.loss ? done.prefixes : Prefixes(), part.left_out)) return false;
-  note_last_step(admin, part);
+  if (repeat_may_overwrite) note_last_step(admin, part);
   settle_loss(admin, part.loss);
   note_last_step(admin, {});
   return true;

@@ -38,8 +38,10 @@ void settle_loss(Admin& admin, uint64_t loss);
 //
 // The archive's keys with those prefixes are back. They serve from now on in any case.
 bool finish_refill(Admin& admin, Refill done);
-// A backup's keys are back, but for those that it has left out.
-bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_archive);
+// A backup's keys are back, but for those that it has left out. It notes its last step if the command
+// may be repeated with --overwrite, which would otherwise pass for a rollback.
+bool finish_backups_restore(Admin& admin, const BackupsPart& part, bool needs_archive,
+                            bool repeat_may_overwrite);
 
 constexpr const char* kOthersAwaitBackup =
     "The keys that the archive lacks answer \"lost\" until you restore a backup with --keep-existing, or "

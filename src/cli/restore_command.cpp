@@ -224,10 +224,10 @@ void restore_from(const Flags& flags, Origin& origin) {
                   "a loss was accepted while the restore ran. Run it again with --keep-existing");
   }
   const bool has_ended =
-      admin &&
-      (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
-                           : cli::finish_backups_restore(*admin, {loss.number, left_out, origin.time_ms()},
-                                                         may_await_an_archive(flags, *admin, loss)));
+      admin && (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
+                                    : cli::finish_backups_restore(
+                                          *admin, {loss.number, left_out, origin.time_ms()},
+                                          may_await_an_archive(flags, *admin, loss), !flags.keep_existing));
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
@@ -255,7 +255,7 @@ void finish(const Flags& flags) {
         "the backup's parts have left keys to the archive that it lacks, so restore each part again. "
         "To give those keys up, add --without-archive");
   }
-  if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, admin, loss))) {
+  if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, admin, loss), false)) {
     throw Failure(TESSERA_CONFLICT,
                   "the loss stays open until the archive has been restored with --keep-existing. If there is "
                   "none, or to give its keys up, add --without-archive");
