@@ -97,9 +97,14 @@ void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector
     std::cout << "Restored " << count_text(tally.written, "key") << " from the archive.\n";
   }
 
+  // An archiver may die before its first write, and its copy must not count as gone then.
+  const fs::path folder = archiver::folder_of(admin.spec().geometry.cluster_id);
+  for (const char* node : local::kArchivers) {
+    fs::create_directories(root / node / folder);
+    sync_folder(root / node);
+  }
   // Syncs succeed as soon as the archivers have all the keys, which is before this process hears of it.
-  fs::create_directory_symlink(
-      fs::path(local::kArchivers[0]) / archiver::folder_of(admin.spec().geometry.cluster_id), root / kNext);
+  fs::create_directory_symlink(local::kArchivers[0] / folder, root / kNext);
   sync_folder(root);
   start_archiving(admin, {std::move(archivers), {""}}, Waiting(), [&] { dir.require_all_running(); });
   settle_on_one_archive(root, false);
