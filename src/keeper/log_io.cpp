@@ -87,12 +87,18 @@ Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& tab
   co_return true;
 }
 
+uint32_t units_held(const ChunkTable& table, uint32_t head) {
+  const ChunkEntry first(table[head]);
+  uint32_t units = 0;
+  for (; units < first.units() && head + units < table.size(); ++units) {
+    const ChunkEntry entry(table[head + units]);
+    if (entry.nonce() != first.nonce() && !entry.unknown()) break;
+  }
+  return units;
+}
+
 bool holds_its_units(const ChunkTable& table, uint32_t head) {
-  const ChunkEntry entry(table[head]);
-  return head + entry.units() <= table.size() &&
-         std::ranges::all_of(std::span(table).subspan(head, entry.units()), [&](Word word) {
-           return ChunkEntry(word).nonce() == entry.nonce() || ChunkEntry(word).unknown();
-         });
+  return units_held(table, head) == ChunkEntry(table[head]).units();
 }
 
 ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head) {

@@ -11,6 +11,8 @@ using ChunkTable = std::vector<Word>;
 // unknown.
 Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& table);
 
+// How many of a chunk's units are its own, from the first to the first that is not.
+uint32_t units_held(const ChunkTable& table, uint32_t head);
 // A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
 bool holds_its_units(const ChunkTable& table, uint32_t head);
 // Such a chunk's entry reads as patched, so that others' bytes in it do not pass for damage.

@@ -122,7 +122,7 @@ class LogTransfer {
     ReplaySet found;
     for (size_t i = 0; i < chunks.size() && done_.found; ++i) {
       if (may_hide_a_chunk(heads[i], frames[i]) && !may_do_without_names()) co_return false;
-      if (!collect(chunks[i], frames[i], found)) co_return false;
+      if (!collect(chunks[i], in_held_units(heads[i], frames[i]), found)) co_return false;
     }
     Round round;
     for (size_t i = 0; i < chunks.size(); ++i) {
@@ -143,6 +143,15 @@ class LogTransfer {
     return std::ranges::any_of(
         table_ | std::views::take(head + ChunkEntry(table_[head]).units()) | std::views::drop(head + used),
         [](Word word) { return ChunkEntry(word).unknown(); });
+  }
+
+  // A chunk loses units only once it has been folded, or if its take has failed. No slot may come to point
+  // into those, since others will write there.
+  std::span<const Frame> in_held_units(uint32_t head, std::span<const Frame> frames) const {
+    const uint64_t bytes = units_held(table_, head) * owner_.geometry().log_unit_bytes;
+    while (!frames.empty() && frames.back().end() > bytes && !TESSERA_MUTANT(replay_in_free_units))
+      frames = frames.first(frames.size() - 1);
+    return frames;
   }
 
   void note_given(std::span<const uint32_t> heads, const ReplaySet& found) {

@@ -423,6 +423,26 @@ void the_heirs_log_is_damaged_before_a_planned_move(Stage& stage) {
                      [&](const ClusterStatus&) { return stage.view().replayed_epoch > before.epoch; });
 }
 
+void a_half_freed_chunk_has_a_frame_that_was_never_published(Stage& stage) {
+  ClientProcess& smith = stage.client("sword");
+  stage.until_folded();
+  stage.start(smith, putting("sword", std::string(500, 's')));
+  stage.until_probe("logged");
+  smith.machine.pause();
+  const ShardImage image = stage.image();
+  const Copy heir = stage.view().copies.at(1);
+  for (uint32_t unit = 0; unit < image.layout.log_units(); ++unit) {
+    char* entry = &image.server(heir.member)->region()[image.layout.locate(heir, CopyLayout::chunk_entry(unit))];
+    if (ChunkEntry(load<Word>(entry) ^ heir.mask()).units() == 0) store(entry, heir.mask());
+  }
+  stage.home().kill();
+  smith.kill();
+  stage.until_failover();
+  stage.put_some(60, 100);
+  stage.until_folded();
+  expect(stage.get(stage.client(), "sword").status == TESSERA_OK, "the key is not lost");
+}
+
 void a_take_that_failed_overlaps_a_record_that_only_the_home_has_whole(Stage& stage) {
   stage.must_reach("frame repaired by its trailer");
   stage.begin_to_drain_the_home();
@@ -739,6 +759,10 @@ std::vector<Story> failover_stories() {
       {"TheLogOfAClientThatDiedIsDamaged", the_log_of_a_client_that_died_is_damaged, kFolding, {}},
       {"TheHeirsLogIsDamagedInADeadRecord", the_heirs_log_is_damaged_in_a_dead_record, {}, {}},
       {"TheHeirsLogIsDamagedBeforeAPlannedMove", the_heirs_log_is_damaged_before_a_planned_move, {}, {}},
+      {"AHalfFreedChunkHasAFrameThatWasNeverPublished",
+       a_half_freed_chunk_has_a_frame_that_was_never_published,
+       {.fold_age_ms = 1000},
+       {"replay_in_free_units"}},
       {"ATakeThatFailedOverlapsARecordThatOnlyTheHomeHasWhole",
        a_take_that_failed_overlaps_a_record_that_only_the_home_has_whole,
        {},
