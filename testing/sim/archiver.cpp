@@ -149,7 +149,8 @@ ArchivedKeys restore_from(std::vector<Disk> disks, const View& view, archiver::W
   std::vector<archiver::NamedDisk> named;
   named.reserve(disks.size());
   for (Disk& disk : disks) named.push_back({"disk " + std::to_string(named.size()), &disk});
-  return keys_of(read_snapshot(named, view.geometry().cluster_id, wish, one_by_one), view.spec.losses_accepted);
+  return keys_of(read_snapshot(named, view.geometry().cluster_id, wish, one_by_one),
+                 view.spec.losses_accepted);
 }
 
 ArchivedKeys ArchiverProcess::after_power_cut(const View& view, archiver::Wish wish) {

@@ -432,7 +432,8 @@ void a_half_freed_chunk_has_a_frame_that_was_never_published(Stage& stage) {
   const ShardImage image = stage.image();
   const Copy heir = stage.view().copies.at(1);
   for (uint32_t unit = 0; unit < image.layout.log_units(); ++unit) {
-    char* entry = &image.server(heir.member)->region()[image.layout.locate(heir, CopyLayout::chunk_entry(unit))];
+    char* entry =
+        &image.server(heir.member)->region()[image.layout.locate(heir, CopyLayout::chunk_entry(unit))];
     if (ChunkEntry(load<Word>(entry) ^ heir.mask()).units() == 0) store(entry, heir.mask());
   }
   stage.home().kill();
