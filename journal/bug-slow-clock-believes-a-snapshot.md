@@ -13,7 +13,7 @@ By reasoning, it does not help a client that goes back together with its machine
 
 No fix can do without a wait for a keeper, because the client reads just what one would have read that opened at the instant of the snapshot. So this can be fixed, at that price. A beat that rides on the keepers' probes could cut the wait to 160 ms, and has not been tried.
 
-**A second attempt** passed the script and the library's tests, but was not run through the others, and so is not kept yet.
+**A second attempt** passed the script and the library's tests, but was not run through the others, and so is not kept yet. It is in the history as `3aacc96a`, `3d5bc110` and `4b229843`. An independent test of it saw opens take 45 to 65 ms in place of 3 to 20, and 105 to 250 ms beside keepers of 0.4.0. A client that opened just after the last keeper's death read nothing until one returned.
 
 - A client believes a server only once it has seen its stamp or its progress count rise on one connection. It asks for that again if its own wall clock has lost time while it looked away.
 - The worker whose turn it is raises the counts every 50 ms, so an open waits about that long.

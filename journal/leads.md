@@ -25,21 +25,28 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Restores and archivers
 
-- `tessera up` takes a copy whose lines are both damaged for one that never had any, and goes on without it. It also skips a missing folder.
-- A cold start, `up`, and a restore with `--prefix` or into a new cluster never check `archiver_dropped_at`.
-- After `archive --off`, `accept-loss --no-backup` is not refused, and no ghosts are kept, so a refill might bring deleted keys back.
-- `outdates_a_backup` goes by the archive's newest shard, so one that lags could replace a newer backup's keys.
+- `up` and a restore into a new cluster have no etcd that could know of a dropped archiver.
 - Failing fsyncs on a real file system.
 - A power cut in a rolling upgrade, with new archivers and old keepers or clients, in a cluster that has been backed up (`Spec::refill`, tag 131).
 - An archiver's `/health` is always 200.
 - A second loss of blocks while the first is open can tear that time's transactions unnoticed.
-- Whether a backup is newer than the archive goes by the clock of the backup's machine.
-- A backup in parts leaves no note, so with an etcd from before a prefix was added, its old values of that prefix stay.
-- In a cluster made with `--for-restore`, an archive that is restored before the backup makes the other keys absent (the manual gives the order).
+- Backups of 0.4.0 are dated by their machine's clock. One that is ahead can keep a later archive out of a new cluster.
 - A keeper of 0.4.0 that gives up a loss neither keeps old clients out nor keeps ghosts.
 - While given-up slots await a backup, no sync succeeds (in the manual).
 - Streams that keepers of 0.4.0 began do not name their archiver. After a loss of everything, an old copy of the right folder passes while no archiver answers.
 - The cut's search is bounded, but remains (journal/bug-cut-search-gives-up.md).
+- An empty folder, such as a disk that is not mounted, counts as a listed archiver's copy.
+- In a new cluster, an archive that is restored before a newer backup keeps that backup's values of its prefixes out (the manual gives the order).
+- While a refilled loss awaits its backup, `accept-loss --no-backup` does not notice an archived key that has been damaged since.
+- If a prefix is added while keys await their backup, a power cut can tear an unsynced transaction across the old and the new prefixes.
+- A line may carry a new keeper's term with its predecessor's passes (`archive/horizon.cpp`), which would hide that a copy is behind.
+- After a power cut and `archive --to` the surviving archiver, a cold start accepts the loss before it checks for a dropped one.
+- A restore that is run again while keepers still clear a settled loss makes the archive look awaited.
+- A cold start's own last wait may hang if the servers restart.
+- An interrupted or concurrent restore of a backup leaves no note for the archive's.
+- `create --for-restore` in a folder of `up` leaves its link at the old cluster.
+- An `accept-loss --no-backup` that has lapsed has already cleared `Spec::refill`.
+- The simulator does not run the commands' choice between a backup and the archive.
 
 ## The libraries
 
@@ -53,8 +60,10 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - While a shard takes no writes, a get still reads past an intent that is over 3 s old, whose commit may land after a tested value's expiry.
 - A cancelled addition of `AsyncClient` that then ends as not applied is dropped.
 - Large gets of all groups share one line for memory.
-- The table of request kinds has no row for syncs.
+- The table of request kinds tests a sync only for its deadline and its one result, and has no cells for memory or the I/O thread.
 - An update's function can see a pipelined value that is never applied. A sync of all keys may overtake a write that Python holds back.
+- A transaction's unlocked reads, and any read at level 3, can still chase a key that keeps expiring.
+- An idle client's transaction may get no limit for its commit, so that gets wait for a keeper. `read_in_turn` may stall if the last keeper dies during its write.
 
 ## The gateway
 
@@ -62,25 +71,28 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `TIME` can step back by milliseconds (now in the manual; not traced).
 - lua.org's own list of 5.1.5's bugs could not be opened. Debian's changelogs and Valkey's patches were read.
 - Only django-redis 5.2's script texts and redis-py 4.3 were tried.
-- After `WAITAOF` has told of a loss, some repeats are neither refused nor confirmed, so a caller that loops applies them without end. That was seen for an `EVAL` that is repeated as `EVALSHA`, and after more than 1,024 unsynced writes. `SET` with `IFEQ` may do the same.
-- A flush waits for earlier ones with no deadline, and only for those of its own gateway.
 - A left-over watch across a gateway's stop is untried.
+- A write that the gateway reads late is dated back. That ended a loaded case of an `EVAL` and an `EXEC` undoing later writes, but has no test.
+- Writes of one key that each take over 50 ms for their size take turns, and may pile up.
+- The gateway's own load stretches the time after which a write counts as slow, on a crowded key.
+- A stopping gateway can hold the last command of a client with unread replies for a second, in which it may time out and send it again.
 
 ## Keepers
 
-- A shard that etcd has as stranded (all copies were out) cannot resume by drafts if etcd then fails. From reading.
 - A split's child is born only once a copy of the parent answers. While the parent is stranded, the child's keys answer "unavailable" and not "lost". From reading.
 - While etcd is down, a parent's view keeps its child's first one, so a view that is nearly full may not fit a failover. From reading.
-- The stories that vouch for a dead server since 2d1bf130 have no watching client, and still vouch. So do `exec-sent-again-loses-watch` and `Admin.AKeeperWhoseLogIsNotReadStillFailsOver`.
-- Fresh seeds at 4db51347: about 2,400 ran (750 `changes`, 850 `losses`, 750 of any profile), far short of 100,000. `changes` 73000259 and 73000388 get no cluster time after the last crash; in the first, m racks took 4 of 7 servers (handed to snap). `losses` 74000759 and 74000772 exhaust the transaction checker's steps; with 40 million, the second passes and the first hits the simulator's watchdog, so it is undecided.
 - No test of CI runs real processes with `--lease-ms 0`. One run of `chaos` for 20 s passed.
-- `slow-clock-believes-a-snapshot` has a fix left to land: each open waits for a stamp to rise. Many stories and scripts open a client while no keeper runs, and need another set-up first.
+- `slow-clock-believes-a-snapshot` has [a fix that is built and not finished](bug-slow-clock-believes-a-snapshot.md).
 - No test mixes programs of `285443c9` with those that set a chunk's flag or keep two receipts. That they work together comes from reading.
-- After a lapse, a frame that the restored home lacks and that is damaged on the only other copy seems to be dropped in silence (`LogTransfer::mend`). This comes from reading.
 - The mutant `etcd_votes` still also takes out the doubt of a view, since its extra vote would count for the absent too.
-- If etcd falls silent between a keeper's last reading and its successor's claim, that shard has no keeper until etcd is back.
 - `accept-loss` timed out on an overfull group of which half was paused.
 - After an upgrade from 0.4.0, latches keep the old mask until a rehash. A log that shrinks during a split is untried.
+- `cut-off-keeper-ends-the-watch`: a client stops watching a copy that the view has as down. It showed in `TheKeeperAloneMissesTheLastCopy` with a watching client and no restart of the home. The fix to try is in `Shard::adopt` and `Upkeep::follow`.
+- A group that lists `m` dead servers keeps one whose link loses packets, and no keeper sees a loss that only clients have. Of two such servers the address decides which is dropped, so they may swap during a rebuild. `can_do_without` counts an empty server as present.
+- A keeper with no descriptors for another worker still lets a shard go before its successor has it.
+- With one keeper of 0.4.0, 5 of 31 rounds of faults stalled until etcd returned. With paused copies, 2 of 35 stalled until the killed home restarted. Neither was traced.
+- `scrub` may still exit with 0 beside a lost key, if an earlier replay's count is pending or no standby is complete.
+- `close_chunks` takes an entry for closed when its CAS has lost to the owner's flag. The next poll closes it.
 
 ## Room
 
@@ -91,7 +103,9 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - A slot that is repaired in place starts with 45 claims. A late release could fit if exactly 46 had piled up on it.
 - A full shard does not sort its segments, so its split waits for deletes or a server.
 - The limit on a shard that is to split takes its pieces to be alike.
-- Just after a load, overwrites can start a needless growth of the index.
+- A client with over 1,024 waiting inserts, or over eight for each save of an unknown key, still has such saves refused.
+- A loader that mixes old and new keys may have 1,024 accepted inserts wait for 3 s, which is longer than the gateway's timeout.
+- One full cluster stored 1.37 times its `usable_bytes`. Five with six shards on small servers failed at `create`, for reasons that nobody read.
 - With io_thread, a refused insert still holds back the shard's other writes.
 - `find_too_few_homes` ignores the neighbours' berths, and a split's sample can miss a few large placed values.
 
@@ -104,10 +118,11 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Gaps in the tests
 
-- Only the soak runs the test of `cmake-subproject`.
-- Only about 2,400 fresh seeds have run on the present code. Two of the `losses` profile exhausted the checker of transactions, and one of those stayed undecided with more steps.
-- These tests ask for less than before: a mutant's story gets up to 200 seeds, the audit skips a view whose standby is fenced, `keys_of` accepts a key whose fate was lost even with no accepted loss, `hasty-clients-mset-undoes-a-later-write` runs on a quiet machine, `ARestoredKeeperDrawsTheSameMarks` repeats one mark, the expected failure of `OneServerIsOfferedFarMoreThanItCanTake` also accepts a slow request, `TheHomeGoesBackToBeforeTheChildHadItsLog` no longer kills just after the birth, and `Unsynced` no longer checks that one repeat clears a plain write.
-- No independent test has tried `3f9958df` to `28562c66` (the libraries), `3eec3dce` (clocks), `3945f56e` to `518435d1` and `d5027d23` (restores), `7a3279d7` (`up`), `794514bf` (`accept-loss`), `bb7a9796`, `e81ce640` and `007443c3` (the gateway), a restore's last wait, the last change of `Resizer::give_up`, or the testimony to several lapses. `10b45fcf` and `4850be78` (room) have had little.
-- `second-lapse-voids-a-gateways-watch` sometimes misses its fault, and then gives no verdict.
+- Only the soak runs the tests of `late-close-after-quit-stops-all-writes`, `slow-writes-of-a-counter-pile-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
+- Over 20,000 fresh seeds ran at `4c95e1e7` and `78969589`, and six failed. Five of those are traced and mended, and `seed-83009617` is open. So more seeds are likely to find more.
+- About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
+- `AnOldKeeperRemains` no longer checks that a running keeper yields to an old one. The simulator excuses an absent delete if any key's lost intent was replaced meanwhile, and should ask for the same key. The older rule of `hand_over_without_etcd` has no mutant.
+- Nobody but its author has checked the change of `second-lapse-voids-a-gateways-watch` in `6b8650ef`, or those of the stories in `bc049519`, `6d983fd3` and `91ba7ea1`.
+- No independent test has tried `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` and `ba496a5a` (the gateway), `c2b23f08` (handovers), or any fix after `ba496a5a`. `0b4408ca` (lossy links) and `ac62a591` (clocks) have had little.
 - The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.

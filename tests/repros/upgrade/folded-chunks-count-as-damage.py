@@ -22,7 +22,8 @@ tessera = isolate_with_package()
 
 def crash_with_an_empty_chunk():
     try:
-        (client := tessera.Client()).put("item:0", "again", if_absent=True)
+        client = tessera.Client()
+        client.put("item:0", "again", if_absent=True)
     finally:
         os._exit(0)
 
