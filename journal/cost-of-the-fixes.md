@@ -135,3 +135,17 @@ The main job has no transactions, syncs or backups, and what the fixes cost thos
 | The demo's longest wait, ms | 153, 155, 156 | 160, 152, 154 |
 
 Transactions, the gateway and `--lease-ms 0` were not timed.
+
+### The order of writes in the gateway
+
+`redis-benchmark` ran with 50 connections against one gateway on a cluster of `tessera up`, on `48b2b909` and `f87096f6` in turn. The later one polls the sockets once more for each read that has a write. The tool measures time in quarters of a second, so these rates are coarse.
+
+| thousands a second | `48b2b909` | `f87096f6` |
+|---|---|---|
+| `SET` of 100,000 keys | 64, 67, 64 | 64, 64, 64 |
+| `INCR` of them | 67, 70, 67 | 67, 70, 67 |
+| `GET` of them | 123, 123, 123 | 123, 123, 123 |
+| `SET` in pipelines of 16 | 80, 80, 75 | 77, 77, 77 |
+| `INCR` of one key | 12.1, 12.1, 12.1 | 12.1, 11.1, 11.1 |
+
+On three busy cores, two runs had shown `SET` and `INCR` 10 to 16% slower.

@@ -46,6 +46,8 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - An interrupted or concurrent restore of a backup leaves no note for the archive's.
 - `create --for-restore` in a folder of `up` leaves its link at the old cluster.
 - An `accept-loss --no-backup` that has lapsed has already cleared `Spec::refill`.
+- A newer scan's keys get none of the archive's request ids if the archive is restored before the `--finish` of the scan's parts.
+- If a backup's restore without `--keep-existing` is interrupted in its last wait and not repeated with `--overwrite`, the next whole `--overwrite` of that backup counts as the repeat. It leaves the archived keys out once, and says so.
 - The simulator does not run the commands' choice between a backup and the archive.
 
 ## The libraries
@@ -118,7 +120,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Gaps in the tests
 
-- Only the soak runs the tests of `late-close-after-quit-stops-all-writes`, `slow-writes-of-a-counter-pile-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
+- Only the soak runs the tests of `late-close-after-quit-stops-all-writes`, `slow-writes-of-a-counter-pile-up`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
 - Over 20,000 fresh seeds ran at `4c95e1e7` and `78969589`, and six failed. Five of those are traced and mended, and `seed-83009617` is open. So more seeds are likely to find more.
 - About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
 - `AnOldKeeperRemains` no longer checks that a running keeper yields to an old one. The simulator excuses an absent delete if any key's lost intent was replaced meanwhile, and should ask for the same key. The older rule of `hand_over_without_etcd` has no mutant.

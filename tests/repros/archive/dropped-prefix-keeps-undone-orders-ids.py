@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Marks: test
 """After a restore, "an order that was rolled back takes effect when it is sent again" (docs/backup.md).
 
 An order comes after the backup. Its prefix is then dropped while the archivers are out, and the power fails.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Marks: test
 """Lost keys "take no writes, so no application can start a player again from nothing" (docs/backup.md).
 
 A purse is filled with a request id, and backed up. Its prefix is then dropped while the archivers are out,
