@@ -72,8 +72,9 @@ void Planner::replace(State next) {
   guard_.fenced = false;
   note_later_write(plan_.ids);
   changed_ = true;
-  for (Outcome& earlier : std::span(outcomes_.data(), outcomes_.size()).subspan(last_writer_.value_or(0)))
-    earlier.wrote_last = false;
+  if (TESSERA_MUTANT(replaced_value_gets_version)) state_since_ = last_writer_.value_or(0);
+  for (size_t i = state_since_; i < outcomes_.size(); ++i) outcomes_[i].wrote_last = false;
+  if (!outcomes_.empty()) state_since_ = outcomes_.size() - 1;
 }
 
 void Planner::apply(const Submission& request) {

@@ -91,7 +91,8 @@ class Planner {
   bool intent_is_lost_ = false;
   bool value_is_final_ = false;          // Any further change of it must wait for the next record.
   tessera_status held_up_ = TESSERA_OK;  // Why a user's write must wait, and so all that follow it.
-  std::optional<size_t> last_writer_;    // Among the outcomes.
+  std::optional<size_t> last_writer_;    // Among the outcomes. A commit counts even if it only reads.
+  size_t state_since_ = 0;               // No outcome before this one has written or seen `state_`.
   Guard guard_;
   Buffer intent_owner_;  // Of the intent's new value.
 };
