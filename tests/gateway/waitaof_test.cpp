@@ -145,7 +145,9 @@ TEST_F(GatewayOnCluster, AppliesNoRepeatThatItCannotConfirm) {
   ASSERT_EQ(busy("INCR gems:bo"), ":1\r\n");
   connect()("SET gems:cy 0");
   ASSERT_EQ(compares("SET gems:cy 100 IFEQ 0"), "+OK\r\n");
-  const std::array claims{"SET gems:a 1 NX", "SETNX gems:b 1", "GETSET gems:c 1", "GETDEL gems:0"};
+  connect()("SET gems:d 1");
+  const std::array claims{"SET gems:a 1 NX", "SETNX gems:b 1", "GETSET gems:c 1", "GETDEL gems:0",
+                          "GETEX gems:d PXAT 1"};
   for (const char* claim : claims) compares(claim);
   ASSERT_EQ(waits_for_another("SET gems:other 1"), "+OK\r\n");
 

@@ -276,7 +276,7 @@ constexpr auto kCommands = std::to_array<Command>({
     claims(assigns<parse_getset>("getset", 3)),
     claims(writes("setnx", 3, setnx)),
     claims(writes("getdel", 2, getdel)),
-    writes("getex", -2, getex),
+    claims(writes("getex", -2, getex)),
     accumulates("append", 3, append),
     writes("setrange", 4, setrange),
     claims(writes("delifeq", 3, delifeq)),
