@@ -21,3 +21,4 @@ Four other fixes were considered.
 **Cost.** Such a transaction runs twice if it is held up for 900 ms. With no keeper, a get of its keys waits until then, and reads the anchor once more.
 
 **Tests.** The script, and the story `GetsMeetACheckingTradeWithNoKeeper` with the mutants `commit_after_its_time` and `get_passes_a_claimed_commit`.
+The bug is still open for an owner that stops in its commit. The story `GetsMeetAStoppedCommitWithNoKeeper` shows that, and is expected to fail.

@@ -32,7 +32,7 @@ A replay looks behind every first entry of the heir, and folding looks behind th
 
 **Cost.** One WRITE of 16 bytes for each freed chunk on each copy, one more round in a poll that meets a new empty chunk, and one more round in a replay.
 
-**What remains.** Folding believes an entry that keeps its nonce and gives a smaller length, if both copies are damaged alike or the home's is. That has not been tried. Nor does a chunk come back if one of its frames is damaged too.
+**What remains.** Folding believes an entry that keeps its nonce and gives a smaller length, if both copies are damaged alike or the home's is. This part of the bug is open. The chunk is freed without its last frames, and a get gives the older value after a failover. Nor does a chunk come back if one of its frames is damaged too.
 
 | idea | verdict |
 |---|---|
@@ -41,3 +41,4 @@ A replay looks behind every first entry of the heir, and folding looks behind th
 
 **Tests.** Six stories in `tests/sim/keeper/repair_stories.cpp`, from `TheHeirsFillAndTheEndOfItsLastFrameAreWiped` on, with the mutants `fill_unannounced` and `any_checked_entry`. Five were seen to fail before the fix, and `TheHeirsEntryAndLastFrameAreWiped` with its rule put back as it was.
 `TheHeirsEntryTurnsIntoThatOfAnEmptyChunk` failed until the second fix, which also has `TheHomesEntryTurnsIntoThatOfAnEmptyChunk`, `AWriterTakesThePlaceOfAChunkThatKeptItsFill` and the mutant `chunks_stay_hidden`.
+`TheHomesEntryTurnsIntoThatOfAShorterChunk` shows the smaller length on the home, and is expected to fail.

@@ -1,5 +1,6 @@
 #include "sim/flips.h"
 #include "sim/stories.h"
+#include "sim/watching.h"
 
 namespace tessera::sim {
 namespace {
@@ -87,8 +88,10 @@ void the_copies_pause_while_a_loss_of_blocks_is_given_up(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+template <bool kAClientWatches>
 void the_keeper_alone_misses_the_last_copy(Stage& stage) {
   store_items(stage);
+  if (kAClientWatches) add_a_watching_client(stage);
   ServerProcess& standby = stage.standby();
   ServerProcess& home = stage.home();
   stage.hold(stage.keeper(), standby);
@@ -99,8 +102,13 @@ void the_keeper_alone_misses_the_last_copy(Stage& stage) {
   stage.edit([&](Spec& spec) { accept_listed_loss(listed, {.no_backup = true}, spec); });
   stage.world.run_for(6s);
   stage.release(stage.keeper(), standby);
-  home.start();
-  stage.until_failover();
+  if (kAClientWatches) {
+    stage.world.run_for(10s);
+    expect(stage.view().active && !stage.view().stranded, "a watched shard goes on without its dead home");
+  } else {
+    home.start();
+    stage.until_failover();
+  }
   expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
   expect(!listed.serving && listed.can_lose < 0, "status showed the outage");
 }
@@ -352,7 +360,15 @@ std::vector<Story> loss_stories() {
        the_copies_pause_while_a_loss_of_blocks_is_given_up,
        kWide,
        {"give_up_any_index"}},
-      {"TheKeeperAloneMissesTheLastCopy", the_keeper_alone_misses_the_last_copy, kWide, {"list_unheard"}},
+      {"TheKeeperAloneMissesTheLastCopy",
+       the_keeper_alone_misses_the_last_copy<false>,
+       kWide,
+       {"list_unheard"}},
+      {"TheKeeperAloneMissesTheLastCopyWhileAClientWatches",
+       the_keeper_alone_misses_the_last_copy<true>,
+       kWide,
+       {},
+       "a watched shard goes on without its dead home"},
       {"TheKeeperAloneMissesAHolder", the_keeper_alone_misses_a_holder, kWide, {}},
       {"AHolderThatTheKeeperMissedIsStopped", a_holder_that_the_keeper_missed_is_stopped, kWide, {}},
       {"AnAcceptanceThatNoKeeperTookUpMeetsALaterOutage",

@@ -199,6 +199,7 @@ void a_repeat_overtakes_the_commit_of_its_first_try(Stage& stage) {
 
 // The trade takes effect when it checks the price. So once the price has changed, a get of the old value
 // means that it never does. It stops after each of its messages in turn.
+template <bool kMayWaitForACommit>
 void gets_meet_a_checking_trade_with_no_keeper(Stage& first) {
   int passed = 0;
   int waited = 0;
@@ -227,7 +228,11 @@ void gets_meet_a_checking_trade_with_no_keeper(Stage& first) {
     stage.finish(trade);
     expect(seen.value != "old" || reader.get("other") == "old", "no get has missed a trade that took effect");
   }
-  expect(passed > 0 && waited > 0, "gets have met the trade both before and in its commit");
+  if (kMayWaitForACommit) {
+    expect(passed > 0 && waited > 0, "gets have met the trade both before and in its commit");
+  } else {
+    expect(waited == 0, "no get waits for an owner that stopped in its commit");
+  }
 }
 
 void a_frozen_trade_outlasts_its_id(Stage& stage) {
@@ -523,9 +528,14 @@ std::vector<Story> transaction_fault_stories() {
        {.slots = 1024, .region_bytes = 256 * kKiB}},
       {"AnEraseFailsBesideAnAddition", an_erase_fails_beside_an_addition, {}, {"erase_drops_live_additions"}},
       {"GetsMeetACheckingTradeWithNoKeeper",
-       gets_meet_a_checking_trade_with_no_keeper,
+       gets_meet_a_checking_trade_with_no_keeper<true>,
        kLongLog,
        {"commit_after_its_time", "get_passes_a_claimed_commit"}},
+      {"GetsMeetAStoppedCommitWithNoKeeper",
+       gets_meet_a_checking_trade_with_no_keeper<false>,
+       kLongLog,
+       {},
+       "no get waits for an owner that stopped in its commit"},
       {"TradesWaitForASilentGroup", trades_wait_for_a_silent_group, kTwoGroups, {"steps_stay_charged"}},
       {"AnUnknownCommitsAnchorIsLostForAWhile",
        an_unknown_commits_anchor_is_lost_for_a_while,
