@@ -8,8 +8,9 @@
 
 **Fix.** The plan now ends behind a request whose value may have expired by the time of planning, or that gives the key a new fixed time to expire at. The next plan judges the stored value by a fresh time.
 
-**What remains.** By reading, a life or an update's expiry that passes between the planning and the publish is still seen by the plan's later writes. So is any expiry in a plan that is made again while in doubt.
+**What remains.** The bug is still open for a life that ends between the planning and the publish: the plan's later writes see that value. By reading, the same holds for an update's expiry, and for any expiry in a plan that is made again while in doubt.
 
 **Cost.** The later requests take one more write.
 
 **Tests.** The story `AValueIsPlannedAfterItsExpiryWithTheNextWrite`, which was seen to fail before, and the script.
+`ALifeEndsBetweenThePlanAndThePublishOfTheNextWrite` shows what remains, and is expected to fail.
