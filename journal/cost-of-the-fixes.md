@@ -136,6 +136,13 @@ The main job has no transactions, syncs or backups, and what the fixes cost thos
 
 Transactions, the gateway and `--lease-ms 0` were not timed.
 
+The demo ran once more on `285443c9` and on `28221a92`, in the same way, on a host with other work. No run had a failed operation, a lost write or a wrong answer.
+
+| | `285443c9` | `28221a92` |
+|---|---|---|
+| CPU-seconds of the whole machine | 134.9, 96.0, 109.3 | 105.4, 108.3, 109.0 |
+| Longest wait, ms | 171, 158, 164 | 157, 166, 159 |
+
 ### The order of writes in the gateway
 
 `redis-benchmark` ran with 50 connections against one gateway on a cluster of `tessera up`, on `48b2b909` and `f87096f6` in turn. The later one polls the sockets once more for each read that has a write. The tool measures time in quarters of a second, so these rates are coarse.
