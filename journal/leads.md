@@ -126,5 +126,9 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `AnOldKeeperRemains` no longer checks that a running keeper yields to an old one. The simulator excuses an absent delete if any key's lost intent was replaced meanwhile, and should ask for the same key. The older rule of `hand_over_without_etcd` has no mutant.
 - Nobody but its author has checked the change of `second-lapse-voids-a-gateways-watch` in `6b8650ef`, or those of the stories in `bc049519`, `6d983fd3` and `91ba7ea1`.
 - No independent test has tried `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` and `ba496a5a` (the gateway), `c2b23f08` (handovers), or any fix after `ba496a5a`. `0b4408ca` (lossy links) and `ac62a591` (clocks) have had little.
-- The statistical scripts `put-back-after-a-gap-is-too-old` and `rehashes-starve-moves` have passed one and three runs.
+- The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once. None is traced.
+  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. It then passed three runs, and has passed four at `48b2b909`, so `4c74d3d8` or `ecd003d9` may be the cause.
+  - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.
+  - `commit-after-a-key-was-emptied` found no trade open, and so gave no verdict. Two more runs passed.
+  - The open `one-place-fills-its-whole-group` showed its bug in only two runs of four.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.
