@@ -86,4 +86,20 @@ Attendance::Belief Attendance::judge(const Reading& reading, Time now) {
   return risen ? Belief::kAsOfTheLast : Belief::kNone;
 }
 
+void SignOfLife::note(const Attendance::Reading& reading, uint64_t count, bool on_same_connection) {
+  const int64_t stamp_ms = reading.decoded().time_ms;
+  const uint64_t count_before = std::exchange(count_, count);
+  const std::optional<Attendance::Reading> last = std::exchange(last_, reading);
+  if (stamp_ms == 0 || TESSERA_MUTANT(own_clock_is_trusted) ||
+      (last && on_same_connection && (count > count_before || stamp_ms > last->decoded().time_ms))) {
+    seen_ = true;
+    lost_ = 0s;
+  } else if (last) {
+    const Duration passed = reading.sent - last->sent;
+    lost_ += passed - between(last->own_ms, reading.own_ms);
+    // A reader that has kept the server in view needs no wall clock.
+    if (lost_ >= kBetweenStamps && (!on_same_connection || passed >= kViewLease)) seen_ = false;
+  }
+}
+
 }  // namespace tessera

@@ -90,4 +90,19 @@ class Attendance {
   Ages usual_;  // Of a new stamp. They are zero unless a clock is wrong.
 };
 
+// Whether a reader may trust its own clock with a server's stamps. One that is as far behind as a restored
+// server's finds that server's stamp new. So the reader must once have seen a keeper raise the stamp or the
+// progress count, which no keeper does for a server that it finds to have gone back.
+class SignOfLife {
+ public:
+  void note(const Attendance::Reading& reading, uint64_t count, bool on_same_connection);
+  bool seen() const { return seen_; }
+
+ private:
+  std::optional<Attendance::Reading> last_;
+  uint64_t count_ = 0;
+  bool seen_ = false;
+  Duration lost_{0};  // By the reader's wall clock, since the last sign.
+};
+
 }  // namespace tessera

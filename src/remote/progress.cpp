@@ -7,6 +7,8 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kBetweenBeats = 50ms;
+
 // Empty if the word is damaged beyond repair.
 template <class T>
 std::optional<T> decode(Word stored) {
@@ -120,6 +122,20 @@ Task<> ProgressCheck::advance(WitnessedServers members) {
       server.progress.count = shown->count + (found[i] == readings_[i].progress ? 1U : 0U);
   }
   co_await tell_witnesses(members);
+}
+
+// Each CAS needs the one before it, so a server that goes back further than advance() is raised no more.
+Task<> ProgressCheck::beat(Env& env, std::vector<Server> servers) {
+  for (Duration passed = kBetweenBeats; passed < kProgressInterval; passed += kBetweenBeats) {
+    co_await sleep_for(env, kBetweenBeats);
+    for (Server& server : servers) {
+      if (server.finding != Finding::kCurrent || !server.may_raise || server.link->failed()) continue;
+      const Word before = with_word_check(as_word(server.progress));
+      server.progress.count = server.progress.count + 1U;
+      server.link->cas(kProgressAt, before, with_word_check(as_word(server.progress)));
+      server.link->flush();
+    }
+  }
 }
 
 // By CAS, so that a verb which arrives late cannot lower what a witness knows.

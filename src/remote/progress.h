@@ -58,6 +58,9 @@ class ProgressCheck {
   // Raises the count of each current server, and then tells the others. A server that went back is never
   // raised, or it would catch up with what is known of it.
   Task<> advance(WitnessedServers members);
+  // Goes on raising the counts that advance() has raised, until the next comparison is due. A new client
+  // waits to see one rise. See SignOfLife.
+  static Task<> beat(Env& env, std::vector<Server> servers);
   // Gives each server that went back a new life, in which it counts as current and empty.
   Task<> start_new_lives(Env& env);
   // For a caller that has evidence of its own.

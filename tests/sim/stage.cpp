@@ -78,9 +78,28 @@ size_t Stage::count_homes() const {
   return homes.size();
 }
 
+// Each stamp that is truly new is set back by a millisecond, and soon rises to what it was.
+void Stage::repeat_last_visit() {
+  for (ServerProcess& server : servers) {
+    if (!server.running() || load<Word>(server.region().data()) == Word{}) continue;
+    const uint64_t place = place_of_stamp(server.region().data());
+    const auto stamp = load<StampWord>(&server.region()[place]);
+    if (!passes_word_check(as_word(stamp)) ||
+        std::abs(operator_thread.wall_ms() - stamp.time_ms) >= 2 * kBetweenStamps / 1ms)
+      continue;
+    const Word earlier = stamp_at(stamp.time_ms - 1, stamp.lapses, stamp.server_lead_ms);
+    store(&server.region()[place], earlier);
+    world.after(10ms, [=, &server] {
+      if (server.running() && load<Word>(&server.region()[place]) == earlier)
+        store(&server.region()[place], stamp);
+    });
+  }
+}
+
 ClientProcess& Stage::open_client(ClientSettings settings, std::optional<Duration> tick) {
   ClientProcess& added = add_client(std::move(settings));
   if (tick) added.poll_every(*tick);
+  repeat_last_visit();
   added.start();
   await("a client has opened", [&] { return added.is_open(); });
   return added;

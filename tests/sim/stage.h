@@ -52,6 +52,7 @@ class Stage : public Cluster {
   ServerProcess& voter();
   size_t count_homes() const;
   KeeperProcess& keeper() { return keepers.back(); }
+  // It sees the keeper's last visit, as if it had opened just before. So a story may stop the keeper first.
   ClientProcess& open_client(ClientSettings settings, std::optional<Duration> tick = {});
   // It has a chunk of the log and its connections if it is given a key to put.
   ClientProcess& client(const std::string& first_key = "", Duration silence = 1s);
@@ -103,6 +104,7 @@ class Stage : public Cluster {
   void check();
 
  private:
+  void repeat_last_visit();
   Task<> vouch_for_survivors();
   Answer definite(ClientProcess& client, Request request);
 

@@ -32,7 +32,7 @@ Cluster::Cluster(Env& env, ClientSettings settings)
   peers_.sender().is_application = settings_.is_application;
 }
 
-Task<Verdict> Cluster::open() {
+Task<Verdict> Cluster::open(bool for_requests) {
   if (roster_.configured().empty()) co_return Verdict{TESSERA_INVALID, "the configuration lists no servers"};
   // After `usual_end` it makes do with any view. With none it goes on for as long as a server is still
   // answering, because a fleet that starts at once makes both its clients and the servers slow.
@@ -79,6 +79,8 @@ Task<Verdict> Cluster::open() {
   co_await (*first)->call_the_roll(std::min(deadline, env_.now() + usual));
   // The caller may ask for the time before its first request.
   co_await time_.ask_once(usual_end);
+  if (for_requests) co_await upkeep_.await_signs_of_life(
+      std::min(usual_end, env_.now() + kBetweenStamps + kBetweenOpeningRounds));
   co_await catch_up_with_voters(std::min(deadline, env_.now() + kLongTrouble));
   co_return Verdict{};
 }

@@ -22,7 +22,8 @@ class Cluster {
 
   // Ends when every shard has a view and most servers have answered, or when no more can be
   // learned. While servers answer that hold no cluster yet, it keeps asking until its timeout.
-  Task<Verdict> open();
+  // `for_requests` makes it wait until gets could go on without a keeper.
+  Task<Verdict> open(bool for_requests = false);
   // Asks every server, and yields those that answered.
   Task<std::set<std::string>> ask_everyone();
   // The same in the background, unless it was done lately. Servers that no keeper visits may have been given

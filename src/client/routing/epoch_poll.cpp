@@ -59,14 +59,19 @@ bool EpochPoll::is_current(ProgressWord progress) {
 Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent) {
   using Belief = Attendance::Belief;
   const bool has_a_gap = attendance_.shows_a_gap(reading, cluster_.geometry());
-  if ((std::exchange(answered_on_, link).lock() != link && !TESSERA_MUTANT(watch_outlives_connection)) ||
-      has_a_gap)
-    attendance_.lose_sight();
+  const bool on_same_link = std::exchange(answered_on_, link).lock() == link;
+  if ((!on_same_link && !TESSERA_MUTANT(watch_outlives_connection)) || has_a_gap) attendance_.lose_sight();
   if (has_a_gap || !covers(answered_, cluster_.moment(), kViewLease)) watched_since_ = sent;
   const Belief belief = attendance_.judge(reading, cluster_.env().now());
   lacks_a_keeper_ = belief == Belief::kNone || belief == Belief::kWatched;
   if (lacks_a_keeper_ && !covers(stamped_, sent, kViewLease)) cluster_.look_everywhere();
-  if (belief == Belief::kNone) return {};
+  sign_of_life_.note(reading, count_, on_same_link);
+  awaits_sign_ = !sign_of_life_.seen() && !lacks_a_keeper_;
+  if (awaits_sign_) {
+    lacks_a_keeper_ = true;
+    if (!std::exchange(repeats_, true)) cluster_.spawn(await_sign_of_life(shared_from_this()));
+  }
+  if (belief == Belief::kNone || !sign_of_life_.seen()) return {};
   const bool kept_sight =
       was_on(*link) && watched_since_.order <= sent_.order && covers(sent_, cluster_.moment(), kViewLease);
   believed_on_ = link;
@@ -84,6 +89,15 @@ Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_pt
   const Moment as_of = belief == Belief::kAsOfTheLast ? answered_ : sent;
   if (!lacks_a_keeper_ || TESSERA_MUTANT(writes_without_keeper)) stamped_ = as_of;
   return as_of;
+}
+
+// It ends at the latest when the stamp has grown old.
+Task<> EpochPoll::await_sign_of_life(std::shared_ptr<EpochPoll> self) {
+  while (self->awaits_sign_of_life()) {
+    co_await sleep_for(self->cluster_.env(), kWhileUnstamped);
+    if (self->awaits_sign_of_life()) self->ask(Moment{}, {}, {});
+  }
+  self->repeats_ = false;
 }
 
 }  // namespace tessera

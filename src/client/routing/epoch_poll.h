@@ -30,8 +30,10 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   // When the first READ was sent of those that have followed each other too closely for a restore.
   Moment watched_since() const { return watched_since_; }
   uint16_t lapses() const { return lapses_; }
-  // Whether the last answer showed an old stamp.
+  // Whether the last answer gave no proof of a keeper.
   bool lacks_a_keeper() const { return lacks_a_keeper_; }
+  // Whether it showed a new stamp, which cannot count yet. The poll then repeats itself. See SignOfLife.
+  bool awaits_sign_of_life() const { return awaits_sign_ && is_connected(); }
   // Null if the client had not heard of that shard by then.
   const Signs* signs(ShardId shard) const { return shard < signs_.size() ? &signs_[shard] : nullptr; }
   bool is_connected() const { return peer_->current() != nullptr && peer_->current()->open(); }
@@ -43,6 +45,7 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   bool is_current(ProgressWord progress);
   // Returns as of when the answer to the READ that was sent at `sent` counts, if at all.
   Moment judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent);
+  static Task<> await_sign_of_life(std::shared_ptr<EpochPoll> self);
 
   Cluster& cluster_;
   std::shared_ptr<Peer> peer_;
@@ -60,7 +63,10 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   uint16_t lapses_ = 0;
   uint16_t lapses_watched_ = 0;  // Since it last lost sight of the server.
   bool lacks_a_keeper_ = false;
+  bool awaits_sign_ = false;
+  bool repeats_ = false;
   Attendance attendance_;
+  SignOfLife sign_of_life_;
 };
 
 }  // namespace tessera

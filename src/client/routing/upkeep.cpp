@@ -51,6 +51,12 @@ void Upkeep::run() {
   if (Shard* shard = cluster_.shard(ShardId{runs_++ % cluster_.shards()})) shard->follow_voters();
 }
 
+Task<> Upkeep::await_signs_of_life(Time deadline) {
+  const auto awaits_one = [](const auto& entry) { return entry.second->awaits_sign_of_life(); };
+  while (std::ranges::any_of(polls_, awaits_one) && cluster_.env().now() < deadline)
+    co_await cluster_.polled().wait_at_most(deadline - cluster_.env().now());
+}
+
 std::set<std::string> Upkeep::servers_in_use(Time now) const {
   std::set<std::string> addresses;
   for (ShardId number{}; number < cluster_.shards(); ++number) {

@@ -23,6 +23,8 @@ class Upkeep {
   void run_if_due(Time now) {
     if (now >= next_run_) run();
   }
+  // Waits until the servers that have shown a new stamp may be believed.
+  Task<> await_signs_of_life(Time deadline);
   // For a request that lacks a descriptor. It hangs up on the groups that no request uses.
   void give_up_unused(Time now);
 

@@ -495,8 +495,10 @@ Task<> HeldServers::keep_raising_progress() {
     const auto is_awaited = [&](const Member& member) {
       return link_to(member) == nullptr && counts_on(member);
     };
-    if (std::ranges::none_of(view_.members, is_awaited) && !deposed_)
+    if (std::ranges::none_of(view_.members, is_awaited) && !deposed_) {
       co_await check.advance(members_to_witness(view_));
+      tasks_.spawn(ProgressCheck::beat(env_, {check.servers().begin(), check.servers().end()}));
+    }
     for (const ProgressCheck::Server& server : check.servers()) {
       if (Contact* contact = contact_on(*server.link);
           contact != nullptr && contact->held() && contact->progress.life == server.progress.life)

@@ -40,6 +40,9 @@ void Attendant::use_servers(const std::vector<ServerSpec>& servers) {
 }
 
 Task<> Attendant::attend(std::string address) {
+  // A restored server's stamp looks new to a keeper whose clock is just as far behind.
+  while (!has_read_the_record() && !TESSERA_MUTANT(first_stamp_before_the_record))
+    co_await record_tried_.wait();
   Known known;
   while (wanted_.at(address)) {
     const Time next = env_.now() + until_next(env_, kBetweenStamps);

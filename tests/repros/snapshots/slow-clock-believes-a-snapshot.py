@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Servers that are put back to a snapshot, clocks and all, answer nobody while the keepers are down. That
 includes a client whose clock is just as far behind, as it is on one of the restored machines.
 

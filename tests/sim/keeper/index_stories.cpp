@@ -310,6 +310,7 @@ void the_home_dies_during_a_rehash(Stage& stage) {
 // With no keeper the index cannot grow, so the last keys that fit go to the overflow area.
 void the_index_fills_to_its_last_slots(Stage& stage) {
   ClientProcess& writer = stage.client();
+  ClientProcess& reader = stage.client();
   stage.keeper().kill();
   std::vector<std::string> stored;
   for (uint64_t number = 0; number < stage.view().slots() + 8; ++number) {
@@ -318,7 +319,6 @@ void the_index_fills_to_its_last_slots(Stage& stage) {
     if (stage.finish(stage.start(writer, put)).status == TESSERA_OK) stored.push_back(put.key);
   }
   expect(stored.size() > stage.view().slots() * 9 / 10, "nearly every slot takes a key");
-  ClientProcess& reader = stage.client();
   for (const std::string& key : stored)
     expect(stage.get(reader, key).value == "v", "a new client finds " + key);
 }

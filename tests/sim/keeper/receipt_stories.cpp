@@ -129,9 +129,25 @@ void put_back(Stage& stage, const std::vector<std::string>& snapshots) {
   for (size_t i = 0; ServerProcess & server : stage.servers) server.go_back(snapshots[i++]);
 }
 
-void expect_no_old_value(Stage& stage) {
-  const Answer answer = stage.finish(stage.start(stage.client(), {.key = "gold", .timeout = 10s}));
+void expect_no_old_value(Stage& stage, ClientProcess& reader) {
+  const Answer answer = stage.finish(stage.start(reader, {.key = "gold", .timeout = 10s}));
   expect(answer.status > TESSERA_ABSENT || answer.value == "new", "no get gives the old value");
+}
+
+// The stamps are still new, and the keeper has yet to notice.
+void all_go_back_by_half_a_second(Stage& stage) {
+  ClientProcess& writer = until_snapshot(stage);
+  const std::vector<std::string> snapshots = snapshots_of_all(stage);
+  stage.put(writer, "gold", "new");
+  stage.world.run_for(500ms);
+  put_back(stage, snapshots);
+  ClientProcess& reader = stage.add_client({});
+  reader.start();
+  stage.await("the reader has opened", [&] { return reader.is_open(); });
+  expect_no_old_value(stage, reader);
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
 }
 
 void all_go_back_at_once(Stage& stage) {
@@ -139,7 +155,47 @@ void all_go_back_at_once(Stage& stage) {
   const std::vector<std::string> snapshots = snapshots_of_all(stage);
   stage.put(writer, "gold", "new");
   put_back(stage, snapshots);
-  expect_no_old_value(stage);
+  expect_no_old_value(stage, stage.client());
+}
+
+// The servers' clocks go back too, and no keeper is left.
+void undo_six_seconds(Stage& stage) {
+  ClientProcess& writer = until_snapshot(stage);
+  const std::vector<std::string> snapshots = snapshots_of_all(stage);
+  stage.put(writer, "gold", "new");
+  stage.world.run_for(6s);
+  stage.keeper().kill();
+  put_back(stage, snapshots);
+  for (ServerProcess& server : stage.servers) server.machine.set_wall_error(-6000);
+}
+
+// By every clock that is left, the stamps of the snapshot are new.
+template <bool kOpensFirst>
+void all_go_back_with_the_readers_clock(Stage& stage) {
+  ClientProcess& reader = kOpensFirst ? stage.client() : stage.add_client({});
+  undo_six_seconds(stage);
+  reader.machine.set_wall_error(-6000);
+  if (!kOpensFirst) reader.start();
+  stage.await("the reader has opened", [&] { return reader.is_open(); });
+  Machine& keeper = stage.add_keeper().machine;
+  keeper.set_wall_error(-6000);
+  expect_no_old_value(stage, reader);
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
+}
+
+// It finds the stamps new, and so no lapse. The reader's clock is right.
+void all_go_back_with_the_next_keepers_clock(Stage& stage) {
+  undo_six_seconds(stage);
+  ClientProcess& reader = stage.client();
+  Machine& keeper = stage.add_keeper().machine;
+  keeper.set_wall_error(-6000);
+  keeper.etcd_delay = 50ms;
+  expect_no_old_value(stage, reader);
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
 }
 
 // The stamps of the snapshot are still new, but the reader's last poll has shown higher counts.
@@ -172,7 +228,7 @@ void all_go_back_to_after_the_last_count(Stage& stage) {
   stage.world.run_for(3s);
   put_back(stage, snapshots);
   stage.add_keeper();
-  expect_no_old_value(stage);
+  expect_no_old_value(stage, stage.client());
 }
 
 // The simulator cannot restore a keeper, so what that one does afterwards is played on a twin of the stage.
@@ -193,7 +249,7 @@ void all_go_back_with_their_keeper(Stage& stage) {
   stage.world.run_for(5s);
   stage.keeper().kill();
   put_back(stage, memories);
-  expect_no_old_value(stage);
+  expect_no_old_value(stage, stage.client());
 }
 
 // A keeper that stands still from the snapshot to the restore plays one that goes back. Its connections to
@@ -259,7 +315,7 @@ void a_restored_keeper_draws_the_same_marks(Stage& stage) {
     server.go_back(memory);
   }
   stage.add_keeper();
-  expect_no_old_value(stage);
+  expect_no_old_value(stage, stage.client());
 }
 
 }  // namespace
@@ -292,6 +348,19 @@ std::vector<Story> receipt_stories() {
        a_home_goes_back_under_a_stray_keeper,
        {},
        {"one_stamp_for_all_levels"}},
+      {"AllServersGoBackWithANewReadersClock",
+       all_go_back_with_the_readers_clock<false>,
+       {},
+       {"own_clock_is_trusted"}},
+      {"AllServersGoBackWithAnIdleReadersClock",
+       all_go_back_with_the_readers_clock<true>,
+       {},
+       {"own_clock_is_trusted"}},
+      {"AllServersGoBackWithTheNextKeepersClock",
+       all_go_back_with_the_next_keepers_clock,
+       {},
+       {"first_stamp_before_the_record"}},
+      {"AllServersGoBackByHalfASecond", all_go_back_by_half_a_second},
       {"AllServersGoBackAtOnce",
        all_go_back_at_once,
        {},
