@@ -143,6 +143,7 @@ void the_first_two_servers_are_slow(Stage& stage) {
   stage.put_some();
   const auto watch = watch_for_slow_servers(stage.operator_thread, *stage.coordinator, stage.keeper(),
                                             stage.keeper().board(), stage.with_addresses());
+  stage.run(stage.inspect());  // The operator's thread needs a turn to find the watch's timer.
   const auto count_slow = [&] { return std::ranges::count_if(stage.view().spec.servers, &ServerSpec::slow); };
   stage.network.on_send = [&stage](const Machine& from, const Machine& to, Bytes bytes) {
     const bool is_slow = &to == &stage.servers[0].machine || &to == &stage.servers[1].machine;
