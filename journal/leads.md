@@ -124,11 +124,13 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - Over 20,000 fresh seeds ran at `4c95e1e7` and `78969589`, and six failed. Five of those are traced and mended, and `seed-83009617` is open. So more seeds are likely to find more.
 - About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
 - `AnOldKeeperRemains` no longer checks that a running keeper yields to an old one. The simulator excuses an absent delete if any key's lost intent was replaced meanwhile, and should ask for the same key. The older rule of `hand_over_without_etcd` has no mutant.
-- Nobody but its author has checked the change of `second-lapse-voids-a-gateways-watch` in `6b8650ef`, or those of the stories in `bc049519`, `6d983fd3` and `91ba7ea1`.
+- Since `6b8650ef`, `second-lapse-voids-a-gateways-watch` passes on a new, certain crash point even if all five tries miss the original one. It used to give no verdict then.
+- Nobody but their author has checked the changes of the stories in `bc049519`, `6d983fd3` and `91ba7ea1`.
 - No independent test has tried `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` and `ba496a5a` (the gateway), `c2b23f08` (handovers), or any fix after `ba496a5a`. `0b4408ca` (lossy links) and `ac62a591` (clocks) have had little.
 - The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once. None is traced.
   - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. It then passed three runs, and has passed four at `48b2b909`, so `4c74d3d8` or `ecd003d9` may be the cause.
   - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.
   - `commit-after-a-key-was-emptied` found no trade open, and so gave no verdict. Two more runs passed.
+  - In `orphaned-write-forgets-its-id`, the game had ended before the keepers resumed, so there was no verdict. It passed once at `8a969c6b`.
   - The open `one-place-fills-its-whole-group` showed its bug in only two runs of four.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.
