@@ -122,6 +122,10 @@ class UnseenClose : public testing::Test {
   // Returns when the first client's thread has had the command for a client's shortest timeout.
   void time_out_on(const std::string& command) {
     first.send(command + "\r\n");
+    let_the_first_thread_run();
+  }
+
+  void let_the_first_thread_run() {
     for (int i = 0; i < 4; ++i) {
       EXPECT_EQ(beside_first("PING"), "+PONG\r\n");
       std::this_thread::sleep_for(kShortestTimeout);
@@ -141,6 +145,18 @@ TEST_F(UnseenClose, ALaterWriteWaitsForASlowMset) {
   later.send("SET held:a 100\r\n");
   std::this_thread::sleep_for(100ms);
   release_the_store();
+  EXPECT_EQ(first.reply(), kOk);
+  EXPECT_EQ(later.reply(), kOk);
+  EXPECT_EQ(later("GET held:a"), bulk("100"));
+}
+
+TEST_F(UnseenClose, AnMsetKeepsItsTurnWhileItsKeysComeBackOneByOne) {
+  time_out_on("MSET held:a 1 last:b 1");
+  later.send("SET held:a 100\r\n");
+  let_the_first_thread_run();
+  release_the_store();
+  let_the_first_thread_run();
+  EXPECT_EQ(beside_later("SET release-last 1"), kOk);
   EXPECT_EQ(first.reply(), kOk);
   EXPECT_EQ(later.reply(), kOk);
   EXPECT_EQ(later("GET held:a"), bulk("100"));

@@ -8,6 +8,7 @@
 //   held:   requests wait until the key "release" exists
 //   stuck:  only writes do
 //   freeze: the first thread to delete one stores "frozen", and stands still for as long
+//   last:   requests wait until the key "release-last" exists
 //   tied:   one of two clocks is ten minutes ahead
 //   apart:  no transaction can hold it
 //   late:   a put ends as unknown, and is applied just before the key's next write
@@ -99,6 +100,7 @@ struct Data {
 
   bool holds(const Pending& pending) {
     const std::scoped_lock lock(mutex);
+    if (pending.touches("last:") && !keys.contains("release-last")) return true;
     return (pending.touches("held:") || (pending.touches("stuck:") && writes(pending))) && !is_released();
   }
 

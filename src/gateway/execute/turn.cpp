@@ -69,9 +69,9 @@ void Turn::doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doub
   hold->tighten(terms);
 }
 
-void Turn::yield_if_stuck(UnsettledKeys::Keys awaited) {
+void Turn::yield_if_stuck(const UnsettledKeys::Keys& awaited) {
   if (hold_ && hold_->key_count() > 1 && !has_begun_ && backend_.env().now() >= *time_ + kStuckAfter)
-    hold_->yield_all_but(std::move(awaited));
+    hold_->yield_all_but(awaited);
 }
 
 }  // namespace tessera::gateway

@@ -42,7 +42,7 @@ class Turn {
   void doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doubt,
              const std::function<UnsettledKeys::Keys()>& keys) const;
   // A command that has long waited for some of its keys must not keep the others from being written.
-  void yield_if_stuck(UnsettledKeys::Keys awaited);
+  void yield_if_stuck(const UnsettledKeys::Keys& awaited);
 
  private:
   const Backend& backend_;

@@ -55,9 +55,10 @@ void UnsettledKeys::Hold::tighten(Terms terms) {
   enter();
 }
 
-void UnsettledKeys::Hold::yield_all_but(Keys kept) {
+void UnsettledKeys::Hold::yield_all_but(const Keys& kept) {
   const std::scoped_lock lock(all_.mutex_);
-  kept_ = std::move(kept);
+  if (!kept_) kept_.emplace();
+  kept_->insert(kept.begin(), kept.end());
 }
 
 bool UnsettledKeys::Hold::stand_firm() {
@@ -75,7 +76,7 @@ bool UnsettledKeys::admit(std::span<const Key> keys, const Asker& asker) {
       return true;
     if (!asker.writes && !hold.terms_.bars_reads) return true;
     yielding.push_back(&hold);
-    return hold.kept_ && std::ranges::count(*hold.kept_, key) == 0;
+    return hold.kept_ && !hold.kept_->contains(key);
   };
   const auto is_free = [&](Key key) {
     const auto first = by_key_.lower_bound({key, Time::min(), nullptr});

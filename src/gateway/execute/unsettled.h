@@ -52,8 +52,9 @@ class UnsettledKeys {
     void tighten(Terms terms);
     // In the order in which it was given them.
     void release_first(size_t keys) { released_ = keys; }
-    // Lets later commands on its other keys pass. Its own write must not have begun.
-    void yield_all_but(Keys kept);
+    // Lets later commands on its other keys pass. Its own write must not have begun. The keys of earlier
+    // calls stay kept, because keys that were out together come back one by one.
+    void yield_all_but(const Keys& kept);
     // Ends that. Returns false if one has passed, and then its own write must never begin.
     bool stand_firm();
 
@@ -69,7 +70,7 @@ class UnsettledKeys {
     std::vector<std::pair<Key, size_t>> keys_;  // With their places, and sorted.
     std::atomic<size_t> released_ = 0;
     Terms terms_;
-    std::optional<Keys> kept_;
+    std::optional<std::set<Key>> kept_;
     bool is_overtaken_ = false;
   };
 
