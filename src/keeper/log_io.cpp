@@ -123,15 +123,19 @@ Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, 
   }
   owner.count(&Report::clients_cut, owners.size());
   if (!co_await round) co_return false;
+  std::vector<uint32_t> still_open;
   for (size_t i = 0; i < units.size(); ++i) {
     const ChunkEntry entry(table[units[i]]);
     const ChunkEntry found(before[i] ^ copy.mask());
     if (!found.intact()) co_return false;
     // A chunk that was taken since is left for the next look. After a fence, nothing is ever written in one.
     const bool same = !found.free() && found.nonce() == entry.nonce();
-    table[units[i]] = !same ? Word{} : found.open() ? entry.closed(std::nullopt).word() : found.word();
+    const ChunkEntry now = found.word() == entry.word() ? entry.closed(std::nullopt) : found;
+    table[units[i]] = same ? now.word() : Word{};
+    // Its owner announced a fill before the cut.
+    if (same && now.open()) still_open.push_back(units[i]);
   }
-  co_return true;
+  co_return still_open.empty() || co_await close_chunks(owner, copy, table, std::move(still_open));
 }
 
 Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,

@@ -57,6 +57,25 @@ TEST_F(Jobs, AFoldThatCannotReachTheCheckpointLeavesTheRecordInTheLog) {
   EXPECT_FALSE(ChunkEntry(table.front()).free());
 }
 
+TEST_F(Jobs, AChunkIsClosedAlthoughItsOwnerHasAnnouncedAFillSinceTheReading) {
+  const ChunkEntry open = ChunkEntry::opened(7, 1, 99);
+  const auto store = [&](ChunkEntry entry) {
+    owner.link(owner.home())
+        .write(owner.layout().locate(owner.home(), CopyLayout::chunk_entry(0)),
+               bytes_of(entry.word() ^ owner.home().mask()));
+  };
+  ChunkTable table;
+  store(open);
+  ASSERT_TRUE(cluster.run(read_chunk_table(owner, owner.home(), table)));
+  store(open.with_fill());
+  ASSERT_TRUE(cluster.run(close_chunks(owner, owner.home(), table, {0})));
+
+  ChunkTable stored;
+  ASSERT_TRUE(cluster.run(read_chunk_table(owner, owner.home(), stored)));
+  EXPECT_EQ(stored.front(), open.with_fill().closed(std::nullopt).word());
+  EXPECT_EQ(table.front(), stored.front());
+}
+
 TEST_F(Jobs, AFoldTakesTheDeathOfAHolderForNoLackOfRoom) {
   put("sword", "sharp");
   ASSERT_TRUE(cluster.run(folder.poll()));
