@@ -232,18 +232,18 @@ void Cluster::look_if_stalled() {
   });
 }
 
-// Hanging up would leave the other shard's publishes in doubt, and a server that answers holds nobody up.
-void Cluster::drop(const std::shared_ptr<Peer>& peer, const Shard& from) {
-  const auto has_it_as_home = [&](const auto& shard) {
-    if (shard == nullptr || shard.get() == &from || shard->view().copies.empty()) return false;
-    const Member* home = shard->view().member(shard->view().copies.front().member);
-    return home != nullptr && home->up && home->address == peer->address();
+// Hanging up would leave another shard's publishes in doubt, or end a watch. A server that answers holds
+// nobody up.
+void Cluster::drop(const std::shared_ptr<Peer>& peer) {
+  const auto watches_it = [&](const auto& shard) {
+    const Member* member = shard ? shard->view().member_at(peer->address()) : nullptr;
+    return member != nullptr && is_watched(shard->view(), *member);
   };
   const Link* link = peer->current();
   if (link == nullptr || link->failed() || laggards_.is_stalled(*peer) ||
-      std::ranges::none_of(shards_, has_it_as_home))
+      std::ranges::none_of(shards_, watches_it))
     return peer->hang_up();
-  TESSERA_PROBE("dropped server is another shard's home");
+  TESSERA_PROBE("dropped server has a watched copy");
   tasks_.spawn(hang_up_if_it_stalls(peer));
 }
 

@@ -34,8 +34,8 @@ class Cluster {
   // looks for views, and may begin to read around that server.
   void look_if_stalled();
   bool avoids(const Peer& peer) const { return laggards_.avoids(peer); }
-  // Hangs up on a server that a shard holds to be down, unless it answers and is the home of another.
-  void drop(const std::shared_ptr<Peer>& peer, const Shard& from);
+  // Hangs up on a server that a shard holds to be down, unless it answers and has a watched copy.
+  void drop(const std::shared_ptr<Peer>& peer);
 
   // Call this when requests start, and while they wait.
   void call_every_roll(Time now) { upkeep_.run_if_due(now); }

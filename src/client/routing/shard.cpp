@@ -28,14 +28,14 @@ Shard::Shard(Cluster& cluster, View view)
 }
 
 void Shard::adopt(View view) {
+  view_ = std::move(view);
   // Requests that wait on a dropped server go elsewhere now, and not after their own timeout.
   for (const auto& [member, peer] : up_) {
     // One that this shard has merely left may have another shard's write in flight.
     const bool left =
-        view.member_at(peer->address()) == nullptr && view.spec.find(peer->address()) != nullptr;
-    if (!view.is_up(member) && !left) cluster_.drop(peer, *this);
+        view_.member_at(peer->address()) == nullptr && view_.spec.find(peer->address()) != nullptr;
+    if (!view_.is_up(member) && !left) cluster_.drop(peer);
   }
-  view_ = std::move(view);
   roll_call_.note_new_view();
   if (!view_.stranded) dropped_.clear();
   up_.clear();

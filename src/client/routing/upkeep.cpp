@@ -13,6 +13,12 @@ constexpr Duration kFrugalFor = 1min;
 
 }  // namespace
 
+bool is_watched(const View& view, const Member& member) {
+  const auto is_up = [&](const Copy& copy) { return view.is_up(copy.member); };
+  return std::ranges::count(view.copies, member.id, &Copy::member) != 0 &&
+         (member.up || std::ranges::none_of(view.copies, is_up)) && !view.is_displaced(member);
+}
+
 void Upkeep::follow(const std::vector<const View*>& views) {
   decltype(polls_) polls;
   for (const View* view : views) {
@@ -24,6 +30,13 @@ void Upkeep::follow(const std::vector<const View*>& views) {
     for (const Voter& voter : view->voters) add(voter.member);
     for (const Copy& copy : view->copies) add(copy.member);
     for (const Copy& copy : view->read_from) add(copy.member);
+  }
+  // These come last, since another view may have the same incarnation as up, in a later life.
+  for (const View* view : views) {
+    for (const Member& member : view->members) {
+      if (is_watched(*view, member) && !polls.contains(member.incarnation))
+        polls[member.incarnation] = cluster_.poll_of(member);
+    }
   }
   polls_ = std::move(polls);
   cluster_.time().follow(views);

@@ -13,6 +13,10 @@
 
 namespace tessera {
 
+// Whether the member has a copy that a client keeps in view. If all copies are down, the keeper may be the
+// one that is cut off, and will then need a client's word that the copy has not gone back.
+bool is_watched(const View& view, const Member& member);
+
 class Upkeep {
  public:
   explicit Upkeep(Cluster& cluster) : cluster_(cluster) {}
@@ -32,7 +36,7 @@ class Upkeep {
   void free_descriptors(Time now);
 
   Cluster& cluster_;
-  std::map<uint64_t, std::shared_ptr<EpochPoll>> polls_;  // Of servers that are up, by incarnation.
+  std::map<uint64_t, std::shared_ptr<EpochPoll>> polls_;  // By incarnation.
   Time next_run_ = Time::min();
   uint32_t runs_ = 0;
   Time frugal_until_ = Time::min();  // Until then it leaves alone the groups that no request uses.

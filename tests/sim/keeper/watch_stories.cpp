@@ -25,6 +25,33 @@ void a_copy_dies_while_only_a_client_watches(Stage& stage) {
   stage.expect_value("gold", "new");
 }
 
+// The other shards fail over meanwhile, and their views have the copy that is left as down too.
+template <bool kGoesBack>
+void the_keeper_is_cut_off_from_one_copy_and_refused_by_the_other(Stage& stage) {
+  ClientProcess& gateway = stage.client("gold{@0}");
+  keep_asking(stage, gateway, 1s);
+  const bool home_is_left = stage.world.dice.one_in(2);
+  ServerProcess& left = home_is_left ? stage.home() : stage.standby();
+  ServerProcess& other = home_is_left ? stage.standby() : stage.home();
+  const Epoch epoch = stage.view().epoch;
+  ClientProcess& writer = stage.client();
+  stage.hold(stage.keeper(), left);
+  stage.world.run_for(10ms);
+  const std::string snapshot = left.snapshot();
+  stage.put(writer, "gold{@0}", "new");
+  writer.kill();
+  kGoesBack ? stage.wall_off(other, true) : other.kill();
+  keep_asking(stage, gateway, 6s);
+  expect(stage.view().stranded, "the keeper has both copies as down");
+  if (kGoesBack) left.go_back(snapshot);
+  stage.release(stage.keeper(), left);
+  keep_asking(stage, gateway, 8s);
+  expect((stage.view().active && stage.view().epoch > epoch) != kGoesBack,
+         "the shard goes on exactly if the client kept the copy in view");
+  if (kGoesBack) stage.wall_off(other, false);
+  stage.expect_value("gold{@0}", "new");
+}
+
 // If the home has gone back, the client has watched only the second lapse.
 template <bool kGoesBack>
 void the_next_keeper_dies_before_it_has_settled_a_lapse(Stage& stage) {
@@ -92,6 +119,14 @@ void a_standby_dies_while_nobody_watches(Stage& stage) {
 std::vector<Story> watch_stories() {
   return {
       {"ACopyDiesWhileOnlyAClientWatches", a_copy_dies_while_only_a_client_watches, {}, {}},
+      {"AClientWatchesACopyThatAllViewsHaveAsDown",
+       the_keeper_is_cut_off_from_one_copy_and_refused_by_the_other<false>,
+       {.shards = 4},
+       {}},
+      {"AWatchedCopyGoesBackWhileAllViewsHaveItAsDown",
+       the_keeper_is_cut_off_from_one_copy_and_refused_by_the_other<true>,
+       {.shards = 4},
+       {}},
       {"AClientWatchesTwoLapses", the_next_keeper_dies_before_it_has_settled_a_lapse<false>, {}, {}},
       {"AClientWatchesOnlyTheSecondLapse", the_next_keeper_dies_before_it_has_settled_a_lapse<true>, {}, {}},
       {"AWatchedHomeGoesBackWhileAFirewallHidesItsStandby",
