@@ -37,7 +37,9 @@ void Horizon::note(const Source& source, const BatchHeader& last, uint64_t base,
   }
   track.prefixes = source.prefixes;
   // Frames that are sent again would look like new ones, so they must lie before a line's start.
-  if (track.shard.stream != last.stream || (progress.pass != 0 && track.rewinds != progress.rewinds))
+  // And a line's term says by whose clock its passes were numbered.
+  if (track.shard.stream != last.stream || track.shard.term != last.author.term ||
+      (progress.pass != 0 && track.rewinds != progress.rewinds))
     track.passes.clear();
   const uint32_t entangled = last.has(BatchHeader::kEntangled) || progress.entangled != 0 ? 1 : 0;
   const uint32_t awaited = progress.awaited != 0 ? 1 : 0;

@@ -136,6 +136,21 @@ bool has_drawn_lines(Disk& disk, uint64_t cluster_id) {
   return !find_past(disk.list(folder_of(cluster_id)), cluster_id).empty();
 }
 
+bool has_shard_files(Disk& disk, uint64_t cluster_id) {
+  const std::string folder = folder_of(cluster_id);
+  return std::ranges::any_of(disk.list(folder),
+                             [&](Bytes name) { return name.starts_with(folder + "/shard-"); });
+}
+
+Line require_line(Disk& disk, uint64_t cluster_id) {
+  if (std::optional<Line> line = read_line(disk, cluster_id)) return std::move(*line);
+  const std::string folder = folder_of(cluster_id);
+  if (has_drawn_lines(disk, cluster_id)) throw Refusal(folder + " has damaged lines");
+  if (!has_shard_files(disk, cluster_id))
+    throw Refusal(folder + " is missing or empty, as on a disk that is not mounted");
+  return {};
+}
+
 Line LineFiles::recover() {
   Line line = read_line(disk_, cluster_id_).value_or(Line());
   if (!line.shards.empty() && !TESSERA_MUTANT(unsynced_line_counts)) store(line);

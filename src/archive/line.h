@@ -51,6 +51,12 @@ std::optional<Line> read_line(Disk& disk, uint64_t cluster_id, uint64_t until_ms
 // If so, and read_line() finds none, the disk is damaged.
 bool has_drawn_lines(Disk& disk, uint64_t cluster_id);
 
+bool has_shard_files(Disk& disk, uint64_t cluster_id);
+
+// The latest, or an empty one if the archiver is still getting its first bases. It throws a Refusal if the
+// archiver may have had a line: a folder with no batch may be that of a disk which is not mounted.
+Line require_line(Disk& disk, uint64_t cluster_id);
+
 class LineFiles {
  public:
   LineFiles(Disk& disk, uint64_t cluster_id) : disk_(disk), cluster_id_(cluster_id) {}

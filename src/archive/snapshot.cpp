@@ -129,14 +129,13 @@ class Reading {
   void add_copy(const NamedDisk& disk) {
     was_backed_up_ |=
         std::ranges::count(disk.disk->list(folder_of(cluster_id_)), backed_up_name(cluster_id_)) != 0;
-    const std::optional<Line> line = read_line(*disk.disk, cluster_id_, wish_.until_ms);
-    if (!line && !is_past() && has_drawn_lines(*disk.disk, cluster_id_))
-      throw Refusal(folder_of(cluster_id_) + " has damaged lines");
-    if (!line) {
+    const Line line = is_past() ? read_line(*disk.disk, cluster_id_, wish_.until_ms).value_or(Line())
+                                : require_line(*disk.disk, cluster_id_);
+    if (line.shards.empty()) {
       note(disk.name, folder_of(cluster_id_) +
                           (is_past() ? " has nothing that is as old" : " has no whole copy of the cluster"));
     }
-    copies_.push_back({disk, line.value_or(Line())});
+    copies_.push_back({disk, line});
   }
 
   // The copies' own lines come in only if there is damage in what the best one needs.

@@ -164,7 +164,7 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
   std::vector<Line> lines;
   for (const archiver::NamedDisk& each : all.named) {
     try {
-      lines.push_back(read_line(*each.disk, id).value_or(Line()));
+      lines.push_back(require_line(*each.disk, id));
     } catch (const archiver::Refusal& refusal) {
       return "archiver " + each.name + ": " + refusal.what();
     }
@@ -197,7 +197,9 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
 void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
                      std::vector<archiver::NamedDisk> disks) {
   const unsigned threads = std::max(std::thread::hardware_concurrency() / 2, 1U);
-  disks.insert(disks.begin(), {"this archiver", &disk_});
+  // It may be a spare, which the cluster has never listed.
+  if (read_line(disk_, cluster_id) || has_drawn_lines(disk_, cluster_id))
+    disks.insert(disks.begin(), {"this archiver", &disk_});
   const archiver::Wish wish{.dropped_at_ms = archiver_dropped_at(admin)};
   backup::SnapshotSource source(threads, [&](const archiver::ForEach& for_each) {
     return read_snapshot(disks, cluster_id, wish, for_each);

@@ -80,7 +80,7 @@ void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector
   const fs::path root = dir.archive_path();
   settle_on_one_archive(root, wish.allows_older);
   if (has_archive(dir)) {
-    const std::vector<std::string> folders = folders_of(root / kCurrent);
+    std::vector<std::string> folders = folders_of(root / kCurrent);
     if (!is_whole(root / kCurrent))
       throw std::invalid_argument("the archive is gone or damaged; to start with no keys, remove " +
                                   (root / kCurrent).string());
@@ -88,6 +88,7 @@ void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector
       const fs::path folder = root / node / fs::path(folders.front()).filename();
       if (!fs::exists(folder)) admit_older(folder.string() + " is gone", wish.allows_older);
     }
+    std::erase_if(folders, [](const std::string& folder) { return fs::is_empty(folder); });  // See below.
     const backup::ArchiveDisks disks(folders, {});
     backup::SnapshotSource source(backup::usual_threads(),
                                   std::bind_front(&backup::ArchiveDisks::read, &disks, wish));

@@ -167,6 +167,9 @@ ArchivedKeys ArchiverProcess::beside_a_bad_disk(ArchiverProcess& other, const Vi
   const bool is_damaged = dice.one_in(3);
   if (is_damaged) left.back().flip_a_bit(dice);
   if (dice.one_in(2)) std::swap(left.front(), left.back());
+  // An operator must say that a restore can do without one that has no batch.
+  std::erase_if(left,
+                [&](Disk& each) { return !archiver::has_shard_files(each, view.geometry().cluster_id); });
   try {
     return restore_from(std::move(left), view);
   } catch (const archiver::Refusal&) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/copies.h"
+#include "archive/horizon.h"
 #include "archive/scrub.h"
 #include "archive/shard_files.h"
 #include "backup/folder_disk.h"
@@ -122,6 +123,41 @@ TEST_F(ArchiveFiles, AnEarlierKeepersPassesDoNotHideThatACopyIsBehind) {
   const Holding newer(disk, source.cluster_id, line, UINT64_MAX);
   EXPECT_TRUE(older.is_behind(newer));
   EXPECT_FALSE(newer.is_behind(older));
+}
+
+TEST(Horizon, GivesNoPassTheTermOfALaterKeeper) {
+  Horizon horizon;
+  Time now;
+  const auto note = [&](uint64_t term, uint64_t batch, uint64_t pass) {
+    now += 1s;
+    Progress progress;
+    progress.pass = pass;
+    progress.began = now;
+    horizon.note({}, {.stream = 1, .author = {term, 1}, .number = batch}, 1, progress, now + 1ms);
+  };
+  for (const uint64_t pass : {101, 102, 103}) note(3, 10, pass);
+  ASSERT_TRUE(Horizon(horizon).find_line());
+  note(4, 11, 0);
+  EXPECT_FALSE(horizon.find_line());
+  for (const uint64_t pass : {12, 13, 14}) note(4, 11, pass);
+  EXPECT_EQ(horizon.find_line().value_or(Line()).time(), 14);
+}
+
+TEST_F(ArchiveFiles, DoNotStandForThoseOfAnArchiverWhoseFolderIsEmpty) {
+  add_base({});
+  const support::TempDir mount_point;
+  FolderDisk other(mount_point.path(), FolderDisk::Access::kWrite);
+  const auto read = [&](const Wish& wish) {
+    read_snapshot(std::array{NamedDisk{"one", &disk}, NamedDisk{"other", &other}}, source.cluster_id, wish,
+                  [](size_t, const auto& work) { work(0); });
+  };
+  const Wish both{.listed = {"one", "other"}};
+  EXPECT_THAT([&] { read(both); }, ThrowsMessage<Refusal>(HasSubstr("not mounted")));
+  EXPECT_NO_THROW(read({.allows_older = true}));
+  // This one is new, and is getting its first base.
+  begin_stream();
+  ShardFiles(other, source, 0).append(source, next_batch({}, BatchHeader::kBeginsBase));
+  EXPECT_NO_THROW(read(both));
 }
 
 TEST_F(ArchiveFiles, MatchTheSampleOfFormat3) {
