@@ -77,11 +77,17 @@ Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed
   co_return (co_await watcher.until(awaited, std::move(patience))).verdict;
 }
 
+void settle_losses(uint64_t last, Spec& spec) {
+  spec.losses_settled = std::max(spec.losses_settled, last);
+  if (spec.refill.loss <= last) spec.refill = {};
+}
+
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
   const uint64_t number = count_loss(listed, spec);
   spec.losses_lapse_at_ms = listed.now_ms + (acceptance.lasts / 1ms);
   spec.losses.clear();
-  if (acceptance.no_backup) spec.refill = {};
+  // If this one lapses, the earlier loss must not await the archive again.
+  if (acceptance.no_backup) settle_losses(spec.refill.loss, spec);
   for (const ShardStatus& shard : listed.shards) {
     if (!shard.has_losses()) continue;
     Loss& loss = spec.losses.emplace_back(shard.unreadable);

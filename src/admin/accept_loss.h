@@ -24,6 +24,9 @@ void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec
 // shards that serve have acted on it.
 Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed, Patience patience);
 
+// No restore will follow for the losses up to that one, so the keys that they gave up become absent.
+void settle_losses(uint64_t last, Spec& spec);
+
 // Returns the number of the loss.
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec);
 

@@ -266,6 +266,13 @@ void accept_loss(const Options& options) {
          "nothing was changed. The archive may have those keys, so run this without --no-backup, and then "
          "restore the archive with --keep-existing. To give its keys up too, add --without-archive");
   }
+  // A new loss would also take any archived key that has been damaged since the refill.
+  if (const uint64_t refilled = admin.spec().refill.loss;
+      refilled != 0 && options.no_backup && !options.without_archive && may_have_an_archive(admin, false)) {
+    settle_loss(admin, refilled, options.waiting.waits());
+    std::cout << "The keys that awaited a backup become absent.\n";
+    return;
+  }
   admin.run([&](Operator& each) {
     return end_open_transactions(
         each, found, {.limit = acceptance.lasts, .progress = options.waiting.patience().progress});

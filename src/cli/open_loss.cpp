@@ -1,5 +1,6 @@
 #include "cli/open_loss.h"
 
+#include "admin/accept_loss.h"
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "cli/progress.h"
@@ -28,16 +29,17 @@ constexpr const char* kLastStep = "last-step";
 constexpr const char* kHeard = "change-heard";
 constexpr const char* kParts = "parts";
 std::string part_name(uint32_t index) { return "part/" + std::to_string(index) + "/"; }
+std::string done_name(uint32_t index) { return "done/" + std::to_string(index) + "/"; }
 
 std::string key_of(Admin& admin, const std::string& name) {
   return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/" + name;
 }
 
-uint64_t read_number(Admin& admin, const char* name) {
+uint64_t read_number(Admin& admin, const std::string& name) {
   return std::stoull("0" + admin.read_note(key_of(admin, name)));
 }
 
-void write_number(Admin& admin, const char* name, uint64_t number) {
+void write_number(Admin& admin, const std::string& name, uint64_t number) {
   admin.write_notes({{key_of(admin, name), std::to_string(number)}});
 }
 
@@ -107,16 +109,15 @@ OpenLoss await_open_loss(const Config& config) {
           std::move(passes)};
 }
 
-void settle_loss(Admin& admin, uint64_t loss) {
+void settle_loss(Admin& admin, uint64_t loss, bool waits) {
   admin.edit([&](Spec& spec) {
-    spec.losses_settled = std::max(spec.losses_settled, loss);
-    if (spec.refill.loss <= loss) spec.refill = {};
+    settle_losses(loss, spec);
     return Failure();
   });
   const auto clears = [&](const ShardStatus& shard) {
     return shard.losses_settled < shard.losses_accepted && shard.losses_accepted <= loss;
   };
-  await_keepers(admin, clears, "the keepers are clearing what is still lost");
+  if (waits) await_keepers(admin, clears, "the keepers are clearing what is still lost");
 }
 
 void note_change(Admin& admin, const Archiving& before, const Archiving& after) {
@@ -173,7 +174,20 @@ std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss) {
 
 void note_part(Admin& admin, archiver::Part which, const BackupsPart& part) {
   admin.write_notes({{key_of(admin, kParts), std::to_string(which.count)},
-                     {key_of(admin, part_name(which.index)), archive::encode(part)}});
+                     {key_of(admin, part_name(which.index)), archive::encode(part)},
+                     {key_of(admin, done_name(which.index)), "0"}});
+}
+
+void note_part_done(Admin& admin, archiver::Part which, uint64_t loss) {
+  write_number(admin, done_name(which.index), loss);
+}
+
+bool are_all_parts_done(Admin& admin, uint64_t loss) {
+  const uint32_t count = read_number(admin, kParts);
+  for (uint32_t index = 0; index < count; ++index) {
+    if (read_number(admin, done_name(index)) != loss) return false;
+  }
+  return count != 0;
 }
 
 std::optional<BackupsPart> parts_so_far(Admin& admin, uint64_t loss) {

@@ -31,7 +31,7 @@ struct BackupsPart {
 OpenLoss await_open_loss(const Config& config);
 
 // From here on, a key that was lost and has not been restored is absent.
-void settle_loss(Admin& admin, uint64_t loss);
+void settle_loss(Admin& admin, uint64_t loss, bool waits = true);
 
 // A loss ends once the archive and a backup together have brought back all that they can, in either order.
 // These two return whether it has.
@@ -68,9 +68,11 @@ void note_backup(Admin& admin);
 bool is_backed_up(Admin& admin);
 // Empty if no backup has been restored since that loss.
 std::optional<BackupsPart> backups_part(Admin& admin, uint64_t loss);
-// The same of a restore in parts, which counts only once it is finished. It has left out what any part has.
+// The same of the last restore to begin, in one part or more. It has left out what any part has.
 void note_part(Admin& admin, archiver::Part which, const BackupsPart& part);
 std::optional<BackupsPart> parts_so_far(Admin& admin, uint64_t loss);
+void note_part_done(Admin& admin, archiver::Part which, uint64_t loss);
+bool are_all_parts_done(Admin& admin, uint64_t loss);
 // A backup's restore that has ended that loss, and was cut short before it could say so.
 void note_last_step(Admin& admin, const BackupsPart& part);
 std::optional<BackupsPart> last_step(Admin& admin, uint64_t loss);

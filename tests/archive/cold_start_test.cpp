@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "admin/accept_loss.h"
+
 namespace tessera {
 namespace {
 
@@ -15,6 +17,16 @@ TEST(ColdStart, YieldsToAnAcceptanceThatNoKeeperHasSeenUntilItLapses) {
   EXPECT_TRUE(is_accepted(status, stored));
   status.now_ms += 31'000;
   EXPECT_FALSE(is_accepted(status, stored));
+}
+
+TEST(ColdStart, IsNotUndoneByAnAcceptanceWithNoBackupThatLapses) {
+  View view;
+  view.blind_loss = view.losses_accepted = view.spec.losses_accepted = 7;
+  view.spec.refill = {7, {"inventory:"}};
+  ASSERT_FALSE(view.awaits_restore());
+  accept_listed_loss({}, {.no_backup = true}, view.spec);
+  EXPECT_FALSE(view.awaits_restore());
+  EXPECT_FALSE(view.doubts_absence_of("inventory:ann"));
 }
 
 }  // namespace
