@@ -129,7 +129,8 @@ void Connection::doubt_write_if_read_late() {
   const Duration age = socket_->since_received();
   const Duration unread_for = age - (now() - last_arrival_);
   if (unread_for <= kLongestKernelTick) return;
-  turn.take_by(*turn.time() - unread_for + kLongestKernelTick);
+  // The late bytes may be those of a later command.
+  turn.take_by(now() - age + kLongestKernelTick);
   doubt_writes(Doubt::kSlow, now());
 }
 

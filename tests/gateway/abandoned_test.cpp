@@ -198,6 +198,24 @@ TEST_F(UnseenClose, ALaterWriteWaitsForAThreadThatHasYetToReadTheFirst) {
   EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
+TEST_F(UnseenClose, AWaitingWriteKeepsItsTurnWhenTheNextCommandIsReadLate) {
+  time_out_on("MSET last:b 1" + repeat(" c 1", 300) + " a 1");
+  first.close_own_side();
+  later.send("SET a 100\r\n");
+  EXPECT_EQ(beside_later("SET d 1"), kOk);
+  beside_later.send("DEL freeze:a\r\n");
+  EXPECT_TRUE(support::eventually([&] { return beside_first("EXISTS frozen") == integer(1); }));
+  later.send("PING\r\n");
+  for (int i = 0; i < 2; ++i) let_the_first_thread_run();
+  release_the_store();
+  EXPECT_EQ(beside_later.reply(), integer(0));
+  let_the_first_thread_run();
+  EXPECT_EQ(beside_later("SET release-last 1"), kOk);
+  EXPECT_EQ(first.reply(), kOk);
+  EXPECT_EQ(later.reply(), kOk);
+  EXPECT_EQ(beside_later("GET a"), bulk("100"));
+}
+
 TEST(UnsettledKeys, OnlyACrowdMakesASlowWriteMorePatient) {
   UnsettledKeys all;
   const UnsettledKeys::Keys keys{UnsettledKeys::key_of("a")};
