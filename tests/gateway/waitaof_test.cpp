@@ -96,8 +96,8 @@ TEST_F(GatewayOnCluster, ConfirmsNothingAfterALossUntilEachArchivedWriteHasBeenR
 TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
   cluster.start("archiver-0");
   ASSERT_EQ(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--all"}).code, 0);
-  std::array shared{connect(), connect(), connect(), connect()};
-  auto& [pays, buys, is_aborted, repeats] = shared;
+  std::array shared{connect(), connect(), connect(), connect(), connect(), connect()};
+  auto& [pays, buys, is_aborted, repeats, redeems, redeems_two] = shared;
   const auto buy = [&](RawClient& redis, const std::string& key, const std::string& item, bool has_rival) {
     redis("WATCH " + key);
     if (has_rival) connect()("SET " + key + " stick");
@@ -110,6 +110,9 @@ TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
   ASSERT_EQ(buy(buys, "ann", "sword", false), bought);
   ASSERT_EQ(buy(is_aborted, "bo", "sword", false), bought);
   ASSERT_EQ(buy(repeats, "cy", "sword", false), bought);
+  for (const std::string coupon : {"a", "b", "c"}) ASSERT_EQ(connect()("SET " + coupon + " 1"), "+OK\r\n");
+  ASSERT_EQ(redeems("DEL a"), ":1\r\n");
+  ASSERT_EQ(redeems_two("UNLINK b c"), ":2\r\n");
 
   lose_everything(cluster);
   ASSERT_TRUE(support::eventually([&] {
@@ -127,6 +130,10 @@ TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
   EXPECT_FALSE(is_confirmed(is_aborted));
   EXPECT_THAT(buy(repeats, "cy", "sword", false), testing::StartsWith("-ERR not applied"));
   EXPECT_FALSE(is_confirmed(repeats));
+  EXPECT_THAT(redeems("DEL a"), testing::StartsWith("-ERR not applied"));
+  EXPECT_FALSE(is_confirmed(redeems));
+  EXPECT_THAT(redeems_two("UNLINK b c"), testing::StartsWith("-ERR not applied"));
+  EXPECT_FALSE(is_confirmed(redeems_two));
   RawClient fresh = connect();
   EXPECT_EQ(buy(fresh, "cy", "sword", false), bought);
   EXPECT_TRUE(is_confirmed(fresh));

@@ -263,7 +263,9 @@ constexpr Command assigns(Bytes name, int arity, Join join = Join::kNone) {
   return {name, arity, set<Parse>, Command::kWrites, join, blind_set<Parse>};
 }
 
-constexpr Command deletes(Bytes name) { return {name, -2, del, Command::kWrites, Join::kCount, blind_del}; }
+constexpr Command deletes(Bytes name) {
+  return claims({name, -2, del, Command::kWrites, Join::kCount, blind_del});
+}
 
 constexpr auto kCommands = std::to_array<Command>({
     reads("get", 2, get),

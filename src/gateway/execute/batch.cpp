@@ -8,10 +8,6 @@ namespace {
 
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
-constexpr const char* kNoRepeat =
-    "ERR not applied: a loss may have undone such a change of this key, and without ONCE no repeat can be "
-    "confirmed "
-    "on this connection; open a new one";
 
 bool builds_on_the_value(const Call& call) {
   for (size_t i = 2; call.command->name == "set" && i < call.args.size(); ++i) {
@@ -85,6 +81,7 @@ tessera_request Batch::request() {
 bool Batch::make_blind(tessera_request& request) const {
   // Only an update can decline a request id.
   if (form_ != Form::kLone || calls_[0].command->blind == nullptr || !request_id_.empty()) return false;
+  if (may_repeat_in_vain()) return false;  // It is refused when it runs.
   try {
     return calls_[0].command->blind(calls_[0].args, session_->channel.time_ms(), request);
   } catch (const Refusal&) {
@@ -112,7 +109,7 @@ tessera_action Batch::run(tessera_item& item) {
     Reply(replies_, session_->protocol).null_array();
     return TESSERA_KEEP;
   }
-  if (may_repeat_in_vain()) return give_up(TESSERA_INVALID, Overrun(kNoRepeat));
+  if (may_repeat_in_vain()) return give_up(TESSERA_INVALID, Overrun(Unsynced::kNoRepeat));
   try {
     run_commands(item);
   } catch (const Shortage& shortage) {
@@ -154,13 +151,10 @@ void Batch::release_cell() {
 // request id, or else by the same commands. One that accumulates may come again in any words, because those
 // can depend on the value that its client has read, or on whether the gateway knows its script.
 Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
+  if (request_id_.empty() && (watched_ || std::ranges::any_of(calls_, builds_on_the_value)))
+    return Unsynced::Write::accumulating(key(), loss_mark);
   auto write = Unsynced::Write::of(key(), request_id_, loss_mark);
   if (op_ != TESSERA_UPDATE || !request_id_.empty()) return write;
-  write.accumulates = watched_ || std::ranges::any_of(calls_, builds_on_the_value);
-  if (write.accumulates) {
-    write.name_by("accumulates");
-    return write;
-  }
   for (const auto& [command, args] : calls_) {
     write.name_by(command->name);
     for (size_t i = 0; i < args.size(); ++i) write.name_by(args[i]);
@@ -170,7 +164,7 @@ Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
 
 // A caller that repeated it until a WAITAOF succeeds would apply it without end.
 bool Batch::may_repeat_in_vain() const {
-  if (op_ != TESSERA_UPDATE || !session_->unsynced.has_told()) return false;
+  if (!(writes_ || watched_) || !key_ || !session_->unsynced.has_told()) return false;
   const Unsynced::Write write = as_unsynced(0);
   return write.accumulates && session_->unsynced.may_be_repeated(write.name);
 }

@@ -24,6 +24,10 @@ SeveralKeys::SeveralKeys(const Command& command, Session& session, Timer& wake)
       reply_charge_(session.memory) {}
 
 SeveralKeys::Progress SeveralKeys::advance(Args args) {
+  if (!has_begun() && may_repeat_in_vain(args)) {
+    Reply(reply_, session_.protocol).error(Unsynced::kNoRepeat);
+    progress_ = Progress::kAnswered;
+  }
   if (command_.has(Command::kWrites)) session_.channel.turn().take();
   if (!weighings_.empty()) return Progress::kRunning;
   if (progress_ == Progress::kRunning && !in_flight_)
@@ -31,6 +35,14 @@ SeveralKeys::Progress SeveralKeys::advance(Args args) {
   if (!weighings_.empty()) return Progress::kRunning;
   if (progress_ == Progress::kAnswered) session_.output.take(reply_);
   return progress_;
+}
+
+bool SeveralKeys::may_repeat_in_vain(Args args) const {
+  if (!command_.has(Command::kClaims) || !session_.unsynced.has_told()) return false;
+  for (size_t i = 0; i < args.size(); i += command_.stride(args)) {
+    if (session_.unsynced.may_be_repeated(Unsynced::Write::accumulating(args[i]).name)) return true;
+  }
+  return false;
 }
 
 Duration SeveralKeys::time_left() const {
@@ -121,8 +133,9 @@ void SeveralKeys::finish(tessera_result result) {
     result.status = TESSERA_UNAVAILABLE;
   for (const std::string& key : written_keys_) {
     if (result.status == TESSERA_UNKNOWN) session_.channel.observe_unknown(key);
-    if (result.status == TESSERA_OK && result.cursor != 0)
-      session_.unsynced.add(Unsynced::Write::of(key, {}, result.cursor));
+    if (result.status != TESSERA_OK || result.cursor == 0) continue;
+    session_.unsynced.add(command_.has(Command::kClaims) ? Unsynced::Write::accumulating(key, result.cursor)
+                                                         : Unsynced::Write::of(key, {}, result.cursor));
   }
   Reply plain(reply_, session_.protocol);
   if (result.status != TESSERA_OK) return session_.guard.reply_with_error(sending_, error_for(result), plain);

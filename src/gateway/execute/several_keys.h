@@ -41,6 +41,7 @@ class SeveralKeys final : Waiter {
 
   Duration time_left() const;
   tessera_status send(tessera_request request, Waiter& waiter);
+  bool may_repeat_in_vain(Args args) const;
   void weigh(Args args);
   void on_weighed(const Weighing& weighing, const tessera_result& result);
   void submit(Args args);

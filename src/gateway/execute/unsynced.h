@@ -16,12 +16,21 @@ namespace tessera::gateway {
 class Unsynced {
  public:
   static constexpr size_t kMostWrites = 1024;
+  static constexpr const char* kNoRepeat =
+      "ERR not applied: a loss may have undone such a change of this key, and without ONCE no repeat can be "
+      "confirmed on this connection; open a new one";
 
   struct Write {
     static Write of(Bytes key, Bytes request_id, uint64_t loss_mark) {
       Write write{.loss_mark = loss_mark};
       write.name_by(key);
       write.name_by(request_id);
+      return write;
+    }
+    static Write accumulating(Bytes key, uint64_t loss_mark = 0) {
+      Write write = of(key, {}, loss_mark);
+      write.name_by("accumulates");
+      write.accumulates = true;
       return write;
     }
     void name_by(Bytes word) { name = mix(name + std::hash<Bytes>()(word)); }

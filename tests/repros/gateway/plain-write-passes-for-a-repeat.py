@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """WAITAOF confirms no lost DEL, although another caller on its connection deletes the same key.
 
 Two callers each redeem one coupon with DEL, whose count of 1 is the claim. A power cut undoes the first, and
