@@ -8,4 +8,4 @@
 
 **Fix.** A connection that ends in any way takes its close off the list. That costs nothing.
 
-**Test.** The script.
+**Tests.** `Turns.NoWriteWaitsForTheCloseOfAConnectionThatHasEnded`, and the script.

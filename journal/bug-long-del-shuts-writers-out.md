@@ -10,4 +10,4 @@
 
 **Cost.** 16 bytes for each key. A write of a key that it has yet to reach still waits, and may be refused, because the command would undo it.
 
-**Tests.** `UnseenClose.ALongMsetLetsGoOfTheKeysThatItHasWritten`, and the script.
+**Tests.** `UnseenClose.ALongMsetLetsGoOfTheKeysThatItHasWritten`, and the script. The script `long-del-holds-its-last-keys` shows what remains, and is expected to fail.

@@ -16,4 +16,4 @@
 
 **What remains.** With eight threads, 9 of 1,000 still failed, and 58 before either fix. That is `slow-link-waits`.
 
-**Tests.** The script, and `UnsettledKeys.OnlyACrowdMakesASlowWriteMorePatient`.
+**Tests.** The script, `Turns.OrdinaryWritesOverASlowLinkDoNotWaitForEachOther`, `Turns.LoadLetsNoWritePassASlowOne`, and `UnsettledKeys.OnlyACrowdMakesASlowWriteMorePatient`.
