@@ -122,7 +122,8 @@ class Writes {
                              .time = ClusterTime{1000, 1000},
                              .expired_through_ms = 1000,
                              .max_value_bytes = 100,
-                             .max_request_ids = 2});
+                             .max_request_ids = 2,
+                             .may_end_early = true});
   }
 
  private:
@@ -139,6 +140,33 @@ auto each(const Planned& planned, auto field) {
 tessera_status status(const Outcome& outcome) { return outcome.cause.status; }
 
 using testing::ElementsAre;
+
+// How many of a write and an increment behind it share a plan, if the write gives the key a life until 5000.
+size_t planned_with_a_life(tessera_op op, const std::optional<Record>& stored) {
+  Writes writes;
+  Submission& write = writes.add(op, "1");
+  write.keeps_expiry = op == TESSERA_UPDATE;
+  write.expiry_is_relative = !write.keeps_expiry;
+  write.expires_at_ms = write.keeps_expiry ? 0 : 4000;
+  write.update = [](void*, tessera_item* item) {
+    item->expires_at_ms = 5000;
+    return TESSERA_WRITE;
+  };
+  writes.add(TESSERA_INCREMENT);
+  return writes.plan(stored).outcomes.size();
+}
+
+TEST(Plan, EndsBehindALifeThatMayRunOutBeforeThePublish) {
+  for (const tessera_op op : {TESSERA_PUT, TESSERA_EXPIRE, TESSERA_UPDATE}) {
+    EXPECT_EQ(planned_with_a_life(op, Record{.value = "0"}), 1) << op;
+    EXPECT_EQ(planned_with_a_life(op, Record{.expires_at_ms = 5001, .value = "0"}), 1) << op;
+    EXPECT_EQ(planned_with_a_life(op, Record{.expires_at_ms = 5000, .value = "0"}), 2) << op;
+  }
+  const int64_t until_ms = 2000;
+  const Record mark{.ghost = true, .expires_at_ms = until_ms, .value = bytes_of(until_ms)};
+  EXPECT_EQ(planned_with_a_life(TESSERA_PUT, mark), 1) << "gets go on after a mark's end";
+  EXPECT_EQ(planned_with_a_life(TESSERA_MARK, std::nullopt), 1);
+}
 
 TEST(Plan, RequestsTakeEffectInOrderAndTheLastWriterGetsTheVersion) {
   Writes writes;

@@ -63,6 +63,12 @@ Planner::Planner(const PlanInput& input, Planned& planned)
   // But a transaction has tested the value under its intent.
   const int64_t ends_at_ms = marked_until_ms_ != 0 ? marked_until_ms_ : expires_at_ms;
   if (ends_at_ms != 0 && ends_at_ms <= given_.expired_through_ms && !guard_.intent) replace({});
+  if (state_.expires_at_ms != 0 && !guard_.intent) takes_effect_by_ms_ = state_.expires_at_ms;
+}
+
+bool Planner::may_expire_unpublished() const {
+  const bool has_just_written = last_writer_ == outcomes_.size() - 1 || outcomes_.back().wrote_last;
+  return has_just_written && ends_by(std::max(takes_effect_by_ms_ - 1, time_.latest_ms));
 }
 
 void Planner::replace(State next) {
@@ -387,15 +393,14 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
   lacks_time =
       !input.time && (std::ranges::any_of(requests, needs_time) || (planner.expires() && !ignores_past));
   for (auto request = requests.begin(); request != requests.end() && !lacks_time; ++request) {
-    const int64_t earlier_expiry_ms = planner.expires_at_ms();
     planner.apply(*request);
     // Only its function's answer shows whether an update starts a lifetime.
     lacks_time = !input.time && planner.expires();
     if (request->op == TESSERA_UPDATE && input.has_taken_too_long && input.has_taken_too_long()) break;
-    // A fixed time may pass before the publish. The next plan judges such a value by a time after that.
-    const bool fixes_a_time = request->expires_at_ms != 0 && !request->expiry_is_relative &&
-                              planner.expires_at_ms() != earlier_expiry_ms && !ignores_past;
-    if (input.has_taken_too_long && (fixes_a_time || planner.stores_a_due_value())) break;
+    // The next plan judges such a value by a time after the publish.
+    if (input.may_end_early && !ignores_past && planner.may_expire_unpublished() &&
+        !TESSERA_MUTANT(plan_outlives_its_value))
+      break;
   }
   if (lacks_time) {
     planned.outcomes.clear();

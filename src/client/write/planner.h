@@ -13,9 +13,8 @@ class Planner {
   void apply(const Submission& request);
   // Whether the key now has a value or a mark that expires.
   bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
-  // Whether the plan has given it a value that may have expired since the write began.
-  bool stores_a_due_value() const { return last_writer_ && state_.present && ends_by(time_.latest_ms); }
-  int64_t expires_at_ms() const { return state_.expires_at_ms; }
+  // Whether the last request has written one that may have expired when the plan takes effect.
+  bool may_expire_unpublished() const;
   void finish();
 
  private:
@@ -87,6 +86,8 @@ class Planner {
   // It is zero if there is none yet, and the planned record's own will serve.
   tessera_version version_{};
   int64_t marked_until_ms_ = 0;  // An absent key keeps that version until then.
+  // A publish may be held up for any time. But under its claim, nobody is told of the stored value's expiry.
+  int64_t takes_effect_by_ms_ = INT64_MAX;
   bool changed_ = false;
   bool intent_is_lost_ = false;
   bool value_is_final_ = false;          // Any further change of it must wait for the next record.
