@@ -6,11 +6,13 @@
 
 **Cause.** They share a plan, which judges its own values by the time at which the first began.
 
-**Fix.** The plan now ends behind a request whose value may have expired by the time of planning, or that gives the key a new fixed time to expire at. The next plan judges the stored value by a fresh time.
+**Fix.** The plan ends behind a request that writes a value or a mark which may expire before the publish, whether by a fixed time, a life or an update's function. The next plan judges the stored value by a fresh time.
+That holds also for a plan that is made again after later writes have hidden the first one's fate, unless it is a restore's.
 
-**What remains.** The bug is still open for a life that ends between the planning and the publish: the plan's later writes see that value. By reading, the same holds for an update's expiry, and for any expiry in a plan that is made again while in doubt.
+A value that ends no sooner than the stored one needs no such end, unless it may be due already. Nobody is told of the stored value's expiry under the plan's claim, so the plan takes effect before that. Renewals of a busy key therefore still share one record.
 
-**Cost.** The later requests take one more write.
+A first fix covered only fixed times, and lives that had ended by the time of planning.
 
-**Tests.** The story `AValueIsPlannedAfterItsExpiryWithTheNextWrite`, which was seen to fail before, and the script.
-`ALifeEndsBetweenThePlanAndThePublishOfTheNextWrite` shows what remains, and is expected to fail.
+**Cost.** The requests behind one that gives a key an expiry, or shortens it, take one more write. Plain puts alone still share one. It was not timed.
+
+**Tests.** The script, the unit test `Plan.EndsBehindALifeThatMayRunOutBeforeThePublish`, and the stories `AValueIsPlannedAfterItsExpiryWithTheNextWrite`, `ALifeEndsBetweenThePlanAndThePublishOfTheNextWrite` and `ALifeEndsBeforeThePublishOfARepeatedPlan`. The last two catch the mutant `plan_outlives_its_value`.

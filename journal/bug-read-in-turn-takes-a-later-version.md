@@ -10,4 +10,4 @@
 
 **Cost.** None that is known.
 
-**Test.** The story `GetsTakeTurnsBetweenPuts`, with the mutant `replaced_value_gets_version`.
+**Test.** The stories `GetsTakeTurnsBetweenPuts` and `GetsTakeTurnsBetweenPutsThatLast`, the latter with the mutant `replaced_value_gets_version`.

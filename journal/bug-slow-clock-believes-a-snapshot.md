@@ -22,4 +22,14 @@ No fix can do without a wait for a keeper, because the client reads just what on
 It also stops a new client from believing a restore of half a second. About 25 stories open a client just after they stop the keeper, and pass once the stage replays the last stamp for each new client.
 Asking for a rise on every new connection would stop the gets of a writer that was cut in a pause in which the last keeper died. Other groups' clocks prove nothing, since they can go back too.
 
+**The promise that a fix must break.** docs/promises.md says that with every keeper down, a client that makes a request each second goes on with its gets and scans, and that all else waits only after about 3 s. Take two clients:
+
+- One opens just after the last keeper has died. By that promise its gets are answered.
+- The other opens on a snapshot of that same instant, with a clock that is as far behind. By the promise about snapshots, its gets are not.
+
+They read the same bytes and the same times, so no rule of the client can keep both promises. The second attempt keeps the one about snapshots, and the first client then reads nothing until a keeper returns.
+Only etcd can tell the two apart. Clients do not use it, and one that asked it would still break the first promise while etcd is down too.
+
+The wrong answer is the worse of the two, but it needs a restore and a client's clock that is wrong by the same time. The refusal needs only the loss of the keepers. The second attempt has not been run through all the tests, and is not applied.
+
 **Tests.** The script, which is expected to fail.
