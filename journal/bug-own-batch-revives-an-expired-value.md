@@ -13,6 +13,6 @@ A value that ends no sooner than the stored one needs no such end, unless it may
 
 A first fix covered only fixed times, and lives that had ended by the time of planning.
 
-**Cost.** The requests behind one that gives a key an expiry, or shortens it, take one more write. Plain puts alone still share one. It was not timed.
+**Cost.** The requests behind one that gives a key an expiry, or shortens it, take one more write. A plain put still shares the record, since it does not see the value. It was not timed.
 
 **Tests.** The script, the unit test `Plan.EndsBehindALifeThatMayRunOutBeforeThePublish`, and the stories `AValueIsPlannedAfterItsExpiryWithTheNextWrite`, `ALifeEndsBetweenThePlanAndThePublishOfTheNextWrite` and `ALifeEndsBeforeThePublishOfARepeatedPlan`. The last two catch the mutant `plan_outlives_its_value`.

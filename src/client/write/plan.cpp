@@ -398,7 +398,10 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
     lacks_time = !input.time && planner.expires();
     if (request->op == TESSERA_UPDATE && input.has_taken_too_long && input.has_taken_too_long()) break;
     // The next plan judges such a value by a time after the publish.
-    if (input.may_end_early && !ignores_past && planner.may_expire_unpublished() &&
+    const auto next = std::next(request);
+    const bool is_seen =
+        next != requests.end() && (input.memory_full || next->part != nullptr || !is_blind(*next));
+    if (input.may_end_early && is_seen && planner.may_expire_unpublished() &&
         !TESSERA_MUTANT(plan_outlives_its_value))
       break;
   }

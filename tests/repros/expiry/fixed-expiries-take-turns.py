@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""One client's pipelined writes of a key end in time, also if each gives it a new fixed expiry.
+
+A game polls 30 times a second. It submits 1,000 increments of one key, each with a later expiry, an hour
+ahead. Each gets a record and round trips of its own, so most reach their deadline, with no fault and no
+rival. In the control the same lives are relative, and the writes share a record.
+"""
+
+from lib.harness import CONTROL, Cluster, isolate, verdict
+
+GAME = r"""
+#include <cstdio>
+#include <tessera/tessera.hpp>
+#include <thread>
+using namespace std::chrono;
+
+int main(int, char** argv) {
+  const bool control = argv[1][0] == '1';
+  tessera::Client client;
+  const int64_t now_ms = system_clock::now().time_since_epoch() / 1ms;
+  for (int n = 0; n < 1000; ++n) {
+    const milliseconds life = 1h + (n * 1ms);
+    auto hit = tessera::Request::increment("hits");
+    if (client.submit(control ? hit.expire_after(life) : hit.expire_at(now_ms + life.count()))) return 2;
+  }
+  int failed = 0;
+  for (; client.stats().in_flight > 0; std::this_thread::sleep_for(33ms)) {
+    for (const tessera_result& result : client.poll()) failed += result.status != TESSERA_OK;
+  }
+  std::printf("%d\n", failed);
+}
+"""
+
+isolate()
+with Cluster(memory="256MiB") as cluster:
+    failed = cluster.output(cluster.build(GAME), int(CONTROL))
+verdict(not failed, f"{failed} of 1000 accepted increments reached their deadline of 10 s")
