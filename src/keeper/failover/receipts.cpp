@@ -86,9 +86,10 @@ Task<bool> leave_first_receipts(Directory directory, ShardId shard,
   servers.resize(std::min(servers.size(), directory.receipt_words()));
   // Each gets its own first, or an interruption would leave it behind a receipt.
   for (const bool of_others : {false, true}) {
+    std::vector<std::vector<Word>> tables;  // The round borrows their bytes.
     Round round;
     for (const auto& [link, holder] : servers) {
-      std::vector<Word> table(directory.receipt_words());
+      std::vector<Word>& table = tables.emplace_back(directory.receipt_words());
       for (size_t i = 0; i < servers.size() && !TESSERA_MUTANT(child_without_receipts); ++i) {
         const Member& member = servers[i].second;
         if (of_others || member.id == holder.id)
