@@ -69,5 +69,6 @@ def run(crash):
 
 if not run(crash_after_stamping):
     sys.exit("a keeper without the descriptors for a shard has failed over")
-runs = 1 + any(run(crash_after_taking_the_shard) for _ in range(5))
-verdict(True, f"the key was readable in each of {runs} runs with two lapses")
+if not any(run(crash_after_taking_the_shard) for _ in range(5)):
+    sys.exit("the keeper always failed over before its second crash")
+verdict(True, "the key was readable after each kind of crash")

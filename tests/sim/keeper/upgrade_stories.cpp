@@ -135,12 +135,20 @@ Task<> pulse_as_an_old_keeper(Stage& stage) {
   }
 }
 
+// The pulse takes no shard, and a keeper goes on with one until somebody does. So a passing keeper takes them
+// from the first, which must not take the old one's share back. Or else a new keeper must leave that alone.
+template <bool kFirstKeeperStays>
 void an_old_keeper_remains(Stage& stage) {
   stage.world.run_for(2s);  // For a first report on each shard.
+  KeeperProcess& first = stage.keeper();
+  if (kFirstKeeperStays) {
+    first.machine.pause();
+    stage.add_keeper();
+    stage.world.run_for(8s);
+  }
   stage.spawn(pulse_as_an_old_keeper(stage));
-  // That pulse takes no shard from anybody. So its share shows only in what a new keeper leaves alone.
   stage.keeper().kill();
-  stage.add_keeper();
+  kFirstKeeperStays ? first.machine.resume() : void(stage.add_keeper());
   stage.world.run_for(8s);
   const auto unattended = [&] {
     stage.world.run_for(7s);
@@ -198,9 +206,10 @@ std::vector<Story> upgrade_stories() {
       {"EtcdStopsBeforeTheLevelIsCommitted", etcd_stops_before_the_level_is_committed, old, {}},
       {"ALaterSpecHasALowerLevel", a_later_spec_has_a_lower_level, old, {}},
       {"AnOldKeeperRemains",
-       an_old_keeper_remains,
+       an_old_keeper_remains<true>,
        {.shards = 4, .level = 3},
        {"old_keeper_gets_shards", "old_keeper_raises_doubt"}},
+      {"AKeeperStartsBesideAnOldOne", an_old_keeper_remains<false>, {.shards = 4, .level = 3}, {}},
       {"TheUpgradeFindsAnOldClient", the_command_finds_an_old_client, old, {}},
   };
 }
