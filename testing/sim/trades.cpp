@@ -82,14 +82,15 @@ void Trades::send(ClientProcess& client, Group& group, checker::Errand made, uin
   trace("sends", "");
   client.submit_raw(
       request, [&, trace, writes, follow_ups, start = world.now(), op = request.op,
-                lost_intents = lost_intents_, strict = expects_answers_](const tessera_result& result) {
+                lost_before = lost_intents_.size(), strict = expects_answers_](const tessera_result& result) {
         errand.answer(result, steps_of(result), cluster_.ledger.tick(),
                       {cluster_.ledger.earliest_clock_ms(), cluster_.ledger.latest_clock_ms()});
         record = errand.record();
         // A delete finds no value in a key that is lost, and an accepted loss in another shard can make it
         // so.
-        if (op == TESSERA_DELETE && result.status == TESSERA_ABSENT && lost_intents_ != lost_intents &&
-            plan_.faults.disasters > 0)
+        if (op == TESSERA_DELETE && result.status == TESSERA_ABSENT && plan_.faults.disasters > 0 &&
+            std::ranges::count(std::span(lost_intents_).subspan(lost_before),
+                               group.keys[record.accesses.front().key].name) != 0)
           record.accesses.front().test = Access::Test::kNone;
         trace("ends ", result.message);
         if (result.status != TESSERA_UNKNOWN) group.open_writes -= writes;

@@ -2,6 +2,7 @@
 // form small groups, each with a history of its own, which must be strictly serializable.
 #pragma once
 
+#include "base/probed_key.h"
 #include "checker/errand.h"
 #include "sim/plan.h"
 #include "sim/probes.h"
@@ -50,9 +51,10 @@ class Trades {
   uint64_t errands_ = 0;
   uint64_t commits_ = 0;
   bool expects_answers_ = false;
-  uint64_t lost_intents_ = 0;
-  ProbeWatch probes_{
-      [this](std::string_view name) { lost_intents_ += name == "lost intent replaced" ? 1 : 0; }};
+  std::vector<std::string> lost_intents_;  // The key of each that a write has replaced.
+  ProbeWatch probes_{[this](std::string_view name) {
+    if (name == "lost intent replaced") lost_intents_.emplace_back(probed_key);
+  }};
 };
 
 }  // namespace tessera::sim

@@ -1,5 +1,6 @@
 // What each of a transaction's writes does to its key. The engine applies each plan atomically.
 #include "base/check.h"
+#include "base/probed_key.h"
 #include "client/write/lease.h"
 #include "client/write/planner.h"
 
@@ -30,6 +31,7 @@ Cause Planner::pass_intent(const Submission& request) {
   if (!intent_is_lost_) return kMet;
   if (!replaces_anything(request)) return kFateLost;
   if (given_.memory_full && request.op == TESSERA_PUT) return kFull;
+  TESSERA_PROBED_KEY(request.key());
   TESSERA_PROBE("lost intent replaced");
   guard_.intent.reset();
   replace({});
