@@ -20,7 +20,6 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - An unsynced delete from before `accept-loss` can still be undone by a refill, by a shared fingerprint or in a full shard.
 - Three give-ups of one shard within about 32 s, with etcd going back, can still strand a client (journal/bug-era-repeats.md).
-- The value that a sync reads is not counted against `max_in_flight_mib`.
 - A sync now reads its key's whole value: 1,000 syncs of 1 MiB values read 1,031 MiB.
 
 ## Restores and archivers
@@ -35,20 +34,20 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - While given-up slots await a backup, no sync succeeds (in the manual).
 - Streams that keepers of 0.4.0 began do not name their archiver. After a loss of everything, an old copy of the right folder passes while no archiver answers.
 - The cut's search is bounded, but remains (journal/bug-cut-search-gives-up.md).
-- An empty folder, such as a disk that is not mounted, counts as a listed archiver's copy.
 - In a new cluster, an archive that is restored before a newer backup keeps that backup's values of its prefixes out (the manual gives the order).
-- While a refilled loss awaits its backup, `accept-loss --no-backup` does not notice an archived key that has been damaged since.
 - If a prefix is added while keys await their backup, a power cut can tear an unsynced transaction across the old and the new prefixes.
-- A line may carry a new keeper's term with its predecessor's passes (`archive/horizon.cpp`), which would hide that a copy is behind.
-- After a power cut and `archive --to` the surviving archiver, a cold start accepts the loss before it checks for a dropped one.
+- After a power cut and `archive --to` the surviving archiver, a cold start accepts the loss before it checks for a dropped one. The check still comes before any key is written.
 - A restore that is run again while keepers still clear a settled loss makes the archive look awaited.
 - A cold start's own last wait may hang if the servers restart.
-- An interrupted or concurrent restore of a backup leaves no note for the archive's.
 - `create --for-restore` in a folder of `up` leaves its link at the old cluster.
-- An `accept-loss --no-backup` that has lapsed has already cleared `Spec::refill`.
-- A newer scan's keys get none of the archive's request ids if the archive is restored before the `--finish` of the scan's parts.
 - If a backup's restore without `--keep-existing` is interrupted in its last wait and not repeated with `--overwrite`, the next whole `--overwrite` of that backup counts as the repeat. It leaves the archived keys out once, and says so.
 - The simulator does not run the commands' choice between a backup and the archive.
+- The folder of an unmounted disk counts as a copy once keepers have begun a base in it.
+- With an etcd and a backup from before the archive, the archive's restore does not notice a backup's restore that is still checking its file. That one can bring back deleted keys, or keep synced ones out.
+- A restore of the archive with `--part`, `--prefix` or `--key` skips `share_of_refill`. In a new cluster, the values of a backup from before the archive may then win over synced writes.
+- `adds_ids` takes a newer backup to contain every archived order. One that was rolled back while the archivers were out may get its request id back.
+- A cold start applies no `Share`, so only `has_kept_up` keeps it from loading a prefix that was just dropped.
+- `up` makes the archivers' folders with the default mode.
 
 ## The libraries
 
@@ -63,9 +62,10 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - A cancelled addition of `AsyncClient` that then ends as not applied is dropped.
 - Large gets of all groups share one line for memory.
 - The table of request kinds tests a sync only for its deadline and its one result, and has no cells for memory or the I/O thread.
-- An update's function can see a pipelined value that is never applied. A sync of all keys may overtake a write that Python holds back.
 - A transaction's unlocked reads, and any read at level 3, can still chase a key that keeps expiring.
 - An idle client's transaction may get no limit for its commit, so that gets wait for a keeper. `read_in_turn` may stall if the last keeper dies during its write.
+- Pipelined writes that each shorten one key's life take a write each, and can reach their deadlines in a client that polls seldom.
+- A restore's plan that is made again after its fate was hidden does not end behind an expiry.
 
 ## The gateway
 
@@ -78,6 +78,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - Writes of one key that each take over 50 ms for their size take turns, and may pile up.
 - The gateway's own load stretches the time after which a write counts as slow, on a crowded key.
 - A stopping gateway can hold the last command of a client with unread replies for a second, in which it may time out and send it again.
+- A flush, an `EXPIRE` with a past time or a `SET` with `XX` still passes for the repeat of an equal one, although a program could take the reply of the last two for a claim.
 
 ## Keepers
 
@@ -89,12 +90,11 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - The mutant `etcd_votes` still also takes out the doubt of a view, since its extra vote would count for the absent too.
 - `accept-loss` timed out on an overfull group of which half was paused.
 - After an upgrade from 0.4.0, latches keep the old mask until a rehash. A log that shrinks during a split is untried.
-- `cut-off-keeper-ends-the-watch`: a client stops watching a copy that the view has as down. It showed in `TheKeeperAloneMissesTheLastCopy` with a watching client and no restart of the home. The fix to try is in `Shard::adopt` and `Upkeep::follow`.
 - A group that lists `m` dead servers keeps one whose link loses packets, and no keeper sees a loss that only clients have. Of two such servers the address decides which is dropped, so they may swap during a rebuild. `can_do_without` counts an empty server as present.
 - A keeper with no descriptors for another worker still lets a shard go before its successor has it.
 - With one keeper of 0.4.0, 5 of 31 rounds of faults stalled until etcd returned. With paused copies, 2 of 35 stalled until the killed home restarted. Neither was traced.
 - `scrub` may still exit with 0 beside a lost key, if an earlier replay's count is pending or no standby is complete.
-- `close_chunks` takes an entry for closed when its CAS has lost to the owner's flag. The next poll closes it.
+- Other callers of `Round::write` may free their bytes before the round ends, as in `split-sends-freed-receipts`.
 
 ## Room
 
@@ -120,17 +120,16 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Gaps in the tests
 
-- Only the soak runs the tests of `late-close-after-quit-stops-all-writes`, `slow-writes-of-a-counter-pile-up`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
-- Over 20,000 fresh seeds ran at `4c95e1e7` and `78969589`, and six failed. Five of those are traced and mended, and `seed-83009617` is open. So more seeds are likely to find more.
+- Only the soak runs the tests of `no-backup-misses-damage-since-the-refill`, `interrupted-backup-keeps-the-archive-out`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
+- 60,000 fresh seeds ran at `1b1f6bc5`, and seven failed. One of those is mended. So more seeds are likely to find more.
+- `GatewayOnCluster.StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest` got no value in 3 of 24 runs with four copies on three cores. It is untraced.
+- `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.
+- No test of CI shows that the value which a sync reads counts against `max_in_flight_mib`. In one run, 300 syncs of 1 MiB under a limit of 8 MiB peaked at 19 MiB.
+- The older rule of `hand_over_without_etcd` has no mutant.
+- No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
 - About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
-- `AnOldKeeperRemains` no longer checks that a running keeper yields to an old one. The simulator excuses an absent delete if any key's lost intent was replaced meanwhile, and should ask for the same key. The older rule of `hand_over_without_etcd` has no mutant.
-- Since `6b8650ef`, `second-lapse-voids-a-gateways-watch` passes on a new, certain crash point even if all five tries miss the original one. It used to give no verdict then.
-- Nobody but their author has checked the changes of the stories in `bc049519`, `6d983fd3` and `91ba7ea1`.
-- No independent test has tried `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` and `ba496a5a` (the gateway), `c2b23f08` (handovers), or any fix after `ba496a5a`. `0b4408ca` (lossy links) and `ac62a591` (clocks) have had little.
-- The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once. None is traced.
-  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. It then passed three runs, and has passed four at `48b2b909`, so `4c74d3d8` or `ecd003d9` may be the cause.
+- The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once.
+  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bug-rehashes-starve-moves.md) has the cause.
   - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.
-  - `commit-after-a-key-was-emptied` found no trade open, and so gave no verdict. Two more runs passed.
-  - In `orphaned-write-forgets-its-id`, the game had ended before the keepers resumed, so there was no verdict. It passed once at `8a969c6b`.
   - The open `one-place-fills-its-whole-group` showed its bug in only two runs of four.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.
