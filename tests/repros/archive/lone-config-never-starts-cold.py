@@ -4,7 +4,7 @@
 (docs/archive.md, "Setting it up" and "After a power cut").
 
 After the cut, one archiver starts with --config, and the other without it. Both answer, and both have every
-key. The one without it happens to have drawn its last line later. In the control it is the other way round.
+key. The one without it has drawn its last line later. In the control it is the other way round.
 """
 
 import os
@@ -92,9 +92,10 @@ with Cluster(memory="256MiB", shards=2, archive=True) as cluster:
     kill("archiver-1"), start("archiver-1")
     save(KEYS, "sword")
     time.sleep(8)
-    until(lambda: line_time(folder_of(0)) != line_time(folder_of(1)), 5, "the archivers' lines differ")
-    kill(*cluster.pids)
-    earlier, later = sorted((0, 1), key=lambda number: line_time(folder_of(number)))
+    earlier, later = 1, 0
+    kill("archiver-1")  # Two that run may draw their lines in step for good.
+    until(lambda: line_time(folder_of(later)) > line_time(folder_of(earlier)), 30, "a later line is drawn")
+    kill(*(node for node in cluster.pids if node != "archiver-1"))
     start(*(node for node in cluster.pids if not node.startswith("archiver")))
     start_archiver(later if CONTROL else earlier, "--config", cluster.env["TESSERA_CONFIG"])
     start_archiver(earlier if CONTROL else later)

@@ -38,8 +38,7 @@ isolate()
 with ByHand(servers=6, code="4+1", shards=3, memory="384MiB", homes=3 if CONTROL else 1) as cluster:
     store = Resp(cluster.gateway(threads=1))
     for load in ("session:", 1_200_000, 1), ("inventory:", 104_000, 8000):
-        # The load gives up after 2 s without progress, as may happen on a busy machine.
-        assert any(not (last := cluster.load("put", *load))["failure"] for _ in range(3)), last
+        cluster.fill(*load)
         time.sleep(5)
     refused, before = look()
     assert not refused

@@ -21,6 +21,7 @@ import signal
 import sys
 import time
 
+from lib.gateway import pause
 from lib.harness import CONTROL, Cluster, Refused, Resp, isolate, until, verdict
 
 isolate()
@@ -42,8 +43,7 @@ with Cluster(memory="256MiB", shards=1) as cluster:
         home, keepers = cluster.node_at(cluster.home()), [
             pid for name, pid in cluster.pids.items() if name.startswith("keeper")
         ]
-        for pid in keepers:
-            os.kill(pid, signal.SIGSTOP)
+        pause(*keepers)
         cluster.signal(home), time.sleep(0.1)
         print("Ann:", first := buy(ann, "ann"))
         for pid in keepers:

@@ -3,8 +3,8 @@
 """Of two `SET lock NX PXAT t` that race, only one gets OK while the other's value stands, also if a
 gateway stalls past `t`.
 
-Promises G9, C7 and C37. The first gateway reads that the key is absent, and then stalls for half a
-second. A rival takes the key with NX well before `t`, and keeps it for a minute. The first gateway
+Promises G9, C7 and C37. The first gateway reads that the key is absent, and then stalls for five
+seconds. A rival takes the key with NX well before `t`, and keeps it for a minute. The first gateway
 wakes after `t` and answers OK as well. No order explains that: before the rival, its value would have
 stood until `t` and stopped the rival; after the rival, NX was false. A pipelined `INCR`, `PEXPIREAT`
 gives two clients the count 1 in the same way.
@@ -24,12 +24,12 @@ from lib.harness import CONTROL, Cluster, Resp, verdict
 
 KEYS = 10
 with Cluster(memory="256MiB", silence_ms=3000) as cluster:
-    port = cluster.gateway(threads=1)
+    port = cluster.gateway(threads=1, timeout_ms=30_000)
     stalled, rival = cluster.children[-1], Resp(cluster.gateway(threads=1))
     homes = {cluster.pids[cluster.node_at(shard["home"])] for shard in cluster.status()["shards"]}
     lockers, counters = [Resp(port) for _ in range(KEYS)], [Resp(port) for _ in range(KEYS)]
     lockers[0].all(("SET", f"warm:{n}", n) for n in range(100))
-    deadline = int(time.time() * 1000) + (60_000 if CONTROL else 600)
+    deadline = int(time.time() * 1000) + (60_000 if CONTROL else 5000)
 
     # Holding the home for 50 ms only makes sure that the stall begins between the READs and their answers.
     for home in homes:
@@ -46,7 +46,7 @@ with Cluster(memory="256MiB", silence_ms=3000) as cluster:
     counts = rival.all(("INCR", f"count:{n}") for n in range(KEYS))
     if time.time() * 1000 > deadline - 20:
         sys.exit("the rival was too slow to show anything")
-    time.sleep(0.6)
+    time.sleep(5)
     stalled.send_signal(signal.SIGCONT)
 
     both = sum(lockers[n].read() == "OK" and seconds[n] == "OK" for n in range(KEYS))

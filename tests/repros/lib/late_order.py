@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from .byhand import ByHand
+from .gateway import pause
 from .harness import CONTROL
 
 BUY = r"""
@@ -39,8 +40,8 @@ class LateOrder(ByHand):
         home, standby = at[shard["home"]], at[shard["standbys"][0]]
         self.gateway()  # It keeps the standby in view, so that the shard can do without its dead home.
         first = self.game()
-        for process in (*(self.processes[keeper] for keeper in self.keepers), standby):
-            process.send_signal(signal.SIGSTOP)
+        pause(*(self.pids[keeper] for keeper in self.keepers))
+        pause(standby.pid)
         first.stdin.close()
         time.sleep(0.3)
         home.kill(), home.wait()

@@ -8,23 +8,36 @@ still.
 """
 
 import os
+import signal
 import subprocess
 import sys
 import time
 
+from lib.gateway import pause
 from lib.harness import CONTROL, Cluster, isolate_with_package, until, verdict
 
 tessera = isolate_with_package()
 
-with Cluster(memory="256MiB", groups=2, servers=10, code="2+1", shards=2) as cluster:
+
+def one_round(call, *arguments):
+    """A single poll can finish a trade, if the servers answer while it runs."""
+    servers = [pid for node, pid in cluster.pids.items() if node.startswith("memd")]
+    pause(*servers)
+    call(*arguments)
+    for pid in servers:
+        os.kill(pid, signal.SIGCONT)
+    time.sleep(0.01)
+
+
+with Cluster(memory="256MiB", groups=2, servers=10, code="2+1", shards=2, silence_ms=3000) as cluster:
     os.environ["TESSERA_CONFIG"] = cluster.env["TESSERA_CONFIG"]
     trades = []
     for polls in range(1, 13):
         game, keys = tessera.PolledClient(timeout=300), [f"gold:{polls}{{@0}}", f"sword:{polls}{{@1}}"]
         game.multi_put({key: "old" for key in keys}), game.flush(), game.poll()
-        game.commit([tessera.Step.put(key, "new") for key in keys])
-        for _ in range(100 if CONTROL else polls):
-            game.poll(), time.sleep(0.01)
+        one_round(game.commit, [tessera.Step.put(key, "new") for key in keys])
+        for _ in range(30 if CONTROL else polls):
+            one_round(game.poll)
         trades.append((game, keys))
     shard = cluster.status()["shards"][1]
     nodes = [cluster.node_at(address) for address in (shard["home"], *shard["standbys"])]
