@@ -143,6 +143,13 @@ The demo ran once more on `285443c9` and on `28221a92`, in the same way, on a ho
 | CPU-seconds of the whole machine | 134.9, 96.0, 109.3 | 105.4, 108.3, 109.0 |
 | Longest wait, ms | 171, 158, 164 | 157, 166, 159 |
 
+It ran a last time on `285443c9` and on `bfa93575`, in the same way and with no such fault. The median of the CPU-seconds was 6% higher, which is inside the release's range.
+
+| | `285443c9` | `bfa93575` |
+|---|---|---|
+| CPU-seconds of the whole machine | 120.3, 90.9, 93.0 | 99.3, 98.6, 97.2 |
+| Longest wait, ms | 176, 152, 157 | 151, 157, 155 |
+
 ### The order of writes in the gateway
 
 `redis-benchmark` ran with 50 connections against one gateway on a cluster of `tessera up`, on `48b2b909` and `f87096f6` in turn. The later one polls the sockets once more for each read that has a write. The tool measures time in quarters of a second, so these rates are coarse.

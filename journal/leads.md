@@ -64,7 +64,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - The table of request kinds tests a sync only for its deadline and its one result, and has no cells for memory or the I/O thread.
 - A transaction's unlocked reads, and any read at level 3, can still chase a key that keeps expiring.
 - An idle client's transaction may get no limit for its commit, so that gets wait for a keeper. `read_in_turn` may stall if the last keeper dies during its write.
-- Pipelined writes that each shorten one key's life take a write each, and can reach their deadlines in a client that polls seldom.
+- Requests that are split off a plan after a hidden fate count as in doubt. Nobody has counted the unknown outcomes that this adds in a failover.
 - A restore's plan that is made again after its fate was hidden does not end behind an expiry.
 
 ## The gateway
@@ -78,6 +78,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - Writes of one key that each take over 50 ms for their size take turns, and may pile up.
 - The gateway's own load stretches the time after which a write counts as slow, on a crowded key.
 - A stopping gateway can hold the last command of a client with unread replies for a second, in which it may time out and send it again.
+- After `WAITAOF` has told of a loss, a lost `INCR` may get a first `DEL` of its key refused on that connection.
 - A flush, an `EXPIRE` with a past time or a `SET` with `XX` still passes for the repeat of an equal one, although a program could take the reply of the last two for a claim.
 
 ## Keepers
@@ -125,6 +126,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `GatewayOnCluster.StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest` got no value in 3 of 24 runs with four copies on three cores. It is untraced.
 - `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.
 - No test of CI shows that the value which a sync reads counts against `max_in_flight_mib`. In one run, 300 syncs of 1 MiB under a limit of 8 MiB peaked at 19 MiB.
+- An independent test has only read `37cd895f`, `80946b00`, `ae59c557` and `4cd7fe50`, and none has seen `af0f1450` or `e99f378e`.
 - The older rule of `hand_over_without_etcd` has no mutant.
 - No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
 - About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
