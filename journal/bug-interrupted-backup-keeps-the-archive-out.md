@@ -6,10 +6,9 @@
 
 **Cause.** It replaced keys only if a backup's restore had left a note, which a whole one did at its end, and one of chosen keys never.
 
-**Fix.** A whole restore notes its start and its end, as each part now does. The archive's restore is refused in between if both would write the same keys. With no note, it replaces what it finds unless etcd lists all its prefixes.
+**Open. What failed.** `4a24c0e4` had a backup's restore leave a note for the archive's before it began. An independent test then found two losses that it had caused, in one run each, and so it was undone. Both needed `archive --off`, a later backup, a power cut and `--allow-older`.
 
-A related lead was that a newer scan in parts gets no request ids before `--finish`. That cannot happen, because a scan's restore refuses `--part`.
+- The archive's `--keep-existing` overwrote or deleted keys that `--prefix` had restored from the newer backup.
+- After a killed restore of that backup, the advised `--allow-torn` restored no key. After `--finish`, 49,063 of 60,000 synced keys were absent.
 
-**Cost.** Such a backup's restore must be completed first, or the archive's needs `--allow-torn`. `--finish` now also refuses if a whole restore has left out keys that the archive lacks. One gap stays: such a backup's restore that is still checking its file when the archive's begins is not noticed, and can bring back deleted keys or keep synced ones out.
-
-**Test.** The script, with and without `--key`. Only the soak runs it.
+**Test.** The script, which is expected to fail.

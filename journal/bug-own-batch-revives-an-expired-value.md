@@ -15,4 +15,4 @@ A first fix covered only fixed times, and lives that had ended by the time of pl
 
 **Cost.** The requests behind one that gives a key an expiry, or shortens it, take one more write. A plain put still shares the record, since it does not see the value. It was not timed.
 
-**Tests.** The script, the unit test `Plan.EndsBehindALifeThatMayRunOutBeforeThePublish`, and the stories `AValueIsPlannedAfterItsExpiryWithTheNextWrite`, `ALifeEndsBetweenThePlanAndThePublishOfTheNextWrite` and `ALifeEndsBeforeThePublishOfARepeatedPlan`. The last two catch the mutant `plan_outlives_its_value`.
+**Tests.** The script, the unit test `Plan.EndsBehindALifeThatMayRunOutBeforeThePublish`, and the stories `AValueIsPlannedAfterItsExpiryWithTheNextWrite`, `ALifeEndsBetweenThePlanAndThePublishOfTheNextWrite` and `ALifeEndsBeforeThePublishOfARepeatedPlan`. The second catches the mutant `plan_outlives_its_value`. The third and the unit test have not been seen to fail.

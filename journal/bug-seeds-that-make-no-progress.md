@@ -1,14 +1,11 @@
 # `seeds-that-make-no-progress`
 
-**Open.**
+**Found by** the simulator at `1b1f6bc5`, where `tessera-sim --seeds N --trace 2` shows each. All are open. No fix has been tried, and none has a story.
 
-**Found by** the seeds 94000000 to 94059999 at `1b1f6bc5`. They replay only at that commit.
-
-| seed | how it showed |
-|---|---|
-| 94024299, 94042430 | The cluster never became whole. |
-| 94025719 | A commit ended as unknown where the simulator expects an answer. |
-| 94034492 | The run was in a loop. |
-| 94059992 | A loss was never settled. |
-
-That commit also has [a use of freed memory in splits](bug-split-sends-freed-receipts.md), which explains a sixth seed and may explain some of these.
+| seed | how it showed | what is known of its cause |
+|---|---|---|
+| 94024299 | The cluster never becomes whole. | With an `m` of 1, one member restarts empty, and the home does so 0.6 s later. A third server is listed as down. The view still names the first one's old life, although the simulator had called the cluster whole. The shard then waits for the operator, since most of its servers have restarted. The simulator may have allowed the second crash too early. |
+| 94042430 | The cluster never becomes whole. | With an `m` of 2, a second standby restarts empty while the failover for the first is only a draft. The shard then waits for the operator in the same way. Its voters were not counted. |
+| 94025719 | A commit ends as unknown a second after the faults have stopped. | A planned move replays the log during the commit, and later writes hide its fate. The simulator excuses that only with the message of `kFateHidden`, and this commit has another. Why the commit's fence did not decide it is not traced. |
+| 94034492 | One simulated second takes over 30 s of the processor. | It has 16 shards, 48 clients and a fold age of 10 ms. After the faults a keeper cleans segments in quick succession. Whether that ever ends is not known. |
+| 94059992 | A loss is never settled. | It is not traced. |

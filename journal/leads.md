@@ -121,7 +121,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Gaps in the tests
 
-- Only the soak runs the tests of `no-backup-misses-damage-since-the-refill`, `interrupted-backup-keeps-the-archive-out`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
+- Only the soak runs the tests of `no-backup-misses-damage-since-the-refill`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
 - 60,000 fresh seeds ran at `1b1f6bc5`, and seven failed. One of those is mended. So more seeds are likely to find more.
 - `GatewayOnCluster.StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest` got no value in 3 of 24 runs with four copies on three cores. It is untraced.
 - `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.

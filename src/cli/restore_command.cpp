@@ -165,8 +165,13 @@ void tell_next_step(const Flags& flags, const cli::OpenLoss& loss, const Origin&
 }
 
 // A new etcd knows of no backup, so the archive's restore would end the loss between two parts.
-bool must_announce_part(const Flags& flags, const Config& config, const cli::OpenLoss& loss) {
-  return loss.number != 0 && flags.part.count != 1 && (loss.is_of_new_cluster || !config.etcd.empty());
+std::unique_ptr<cli::Admin> announce_part(const Flags& flags, const Config& config,
+                                          const cli::OpenLoss& loss) {
+  if (loss.number == 0 || flags.part.count == 1 || (!loss.is_of_new_cluster && config.etcd.empty()))
+    return {};
+  auto admin = std::make_unique<cli::Admin>(keeper::require_config_with_etcd());
+  cli::note_backup(*admin);
+  return admin;
 }
 
 void restore_from(const Flags& flags, Origin& origin) {
@@ -179,8 +184,7 @@ void restore_from(const Flags& flags, Origin& origin) {
   if (is_awaited && flags.is_whole()) admin.emplace(keeper::require_config_with_etcd());
   // They come first, because checking a large file takes a long time.
   check_flags(flags, config, origin, loss);
-  if (must_announce_part(flags, config, loss))
-    cli::note_backup(admin.emplace(keeper::require_config_with_etcd()));
+  const std::unique_ptr<cli::Admin> part_admin = announce_part(flags, config, loss);
 
   config.client.last_loss = loss.last_number;
   config.client.refills = origin.is_archive() && is_awaited && !flags.overwrite;
@@ -193,9 +197,8 @@ void restore_from(const Flags& flags, Origin& origin) {
   const Share share = find_share(flags, config, loss, origin);
   const Prefixes& whole = share.whole;
   const Prefixes& left_out = share.left_out;
-  if (admin && (!origin.is_archive() || origin.knows_of_backup())) cli::note_backup(*admin);
-  if (admin && !origin.is_archive())
-    cli::note_part(*admin, flags.part, {loss.number, left_out, origin.time_ms()});
+  if (part_admin) cli::note_part(*part_admin, flags.part, {loss.number, left_out, origin.time_ms()});
+  if (admin && origin.knows_of_backup()) cli::note_backup(*admin);
   const auto is_own = std::bind_front(&Share::has, &share);
   SharedSource source(origin.source(), share);
   Restored tally;
@@ -220,13 +223,11 @@ void restore_from(const Flags& flags, Origin& origin) {
     throw Failure(TESSERA_UNAVAILABLE,
                   "a loss was accepted while the restore ran. Run it again with --keep-existing");
   }
-  if (admin && !origin.is_archive()) cli::note_part_done(*admin, flags.part, loss.number);
   const bool has_ended =
-      admin && flags.is_whole() &&
-      (origin.is_archive()
-           ? cli::finish_refill(*admin, {loss.number, whole})
-           : cli::finish_backups_restore(*admin, {loss.number, left_out, origin.time_ms()},
-                                         may_await_an_archive(flags, *admin, loss), !flags.keep_existing));
+      admin && (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
+                                    : cli::finish_backups_restore(
+                                          *admin, {loss.number, left_out, origin.time_ms()},
+                                          may_await_an_archive(flags, *admin, loss), !flags.keep_existing));
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
@@ -249,9 +250,10 @@ void finish(const Flags& flags) {
   cli::BackupsPart part = cli::backups_part(admin, loss.number).value_or(parts);
   part.left_out = left_to_the_archive(flags, loss, part.left_out);
   if (!flags.without_archive && !covers(part.left_out, parts.left_out)) {
-    throw Failure(TESSERA_CONFLICT,
-                  "the backup has left keys to the archive that it lacks, so restore each part again. "
-                  "To give those keys up, add --without-archive");
+    throw Failure(
+        TESSERA_CONFLICT,
+        "the backup's parts have left keys to the archive that it lacks, so restore each part again. "
+        "To give those keys up, add --without-archive");
   }
   if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, admin, loss), false)) {
     throw Failure(TESSERA_CONFLICT,

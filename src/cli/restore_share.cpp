@@ -7,9 +7,8 @@ namespace {
 // the spec knows which are the archive's.
 bool follows_a_backup(const cli::OpenLoss& loss, const std::optional<cli::BackupsPart>& backup,
                       const Prefixes& whole) {
-  // A restore of chosen keys leaves no note.
-  const bool were_left_out = covers(backup ? backup->left_out : loss.spec.archiving.prefixes, whole);
-  return loss.spec.refill.loss == 0 && (loss.is_of_new_cluster || (loss.took_all && !were_left_out));
+  return loss.spec.refill.loss == 0 &&
+         (loss.is_of_new_cluster || (loss.took_all && backup && !covers(backup->left_out, whole)));
 }
 
 Share share_of_backup(const RestoreFlags& flags, const Config& config, const cli::OpenLoss& loss,
@@ -30,8 +29,8 @@ Share share_of_refill(const RestoreFlags& flags, const Config& config, const cli
                       const Origin& archive) {
   cli::Admin admin(config);
   std::optional<cli::BackupsPart> backup = cli::backups_part(admin, loss.number);
-  const bool is_finished = backup || cli::are_all_parts_done(admin, loss.number);
-  if (!backup) backup = cli::parts_so_far(admin, loss.number);
+  const bool is_finished = backup.has_value();
+  if (!is_finished) backup = cli::parts_so_far(admin, loss.number);
   const bool has_backup = archive.knows_of_backup() || cli::is_backed_up(admin);
   const Prefixes& listed = loss.spec.archiving.prefixes;
   const std::optional<Prefixes> whole =
@@ -50,14 +49,6 @@ Share share_of_refill(const RestoreFlags& flags, const Config& config, const cli
   } else if (has_backup && !flags.overwrite && !listed.empty() && !loss.is_of_new_cluster &&
              cli::may_have_dropped_prefixes(admin, archive.time_ms())) {
     share.own = listed;
-  }
-  // It would go on to write keys that the archive has deleted, or keys that lack their request ids.
-  const Prefixes shared = is_older ? share.whole : common_prefixes(share.whole, share.own);
-  if (backup && !is_finished && !covers(backup->left_out, shared) && !flags.allow_torn) {
-    throw Failure(
-        TESSERA_CONFLICT,
-        "nothing was restored, because a backup's restore that also writes the archive's keys has "
-        "not finished. Complete that first, with all its parts. If that backup is gone, pass --allow-torn");
   }
   share.yields = !covers(share.own, share.whole);
   share.whole = common_prefixes(share.whole, share.own);

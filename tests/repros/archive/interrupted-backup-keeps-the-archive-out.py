@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Marks: open
 """After a loss, a backup and the archive bring back the keys of both (docs/archive.md, "After a loss").
 
 etcd and the backup are both older than the archive, and the archivers run. The backup's restore is killed
