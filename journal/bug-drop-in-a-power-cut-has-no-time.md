@@ -6,6 +6,8 @@
 
 **Cause.** The drop was noted with the time of a status that had failed, so no copy seemed older than it.
 
-**Open. The fix to try** has `tessera archive` refuse to drop an archiver or a prefix while no server answers (`cli/open_loss.cpp`). It has not been run through all the tests.
+**Fix.** The command then asks the servers for their time, and refuses if none answers.
 
-**Test.** The script, which is expected to fail.
+**Cost.** No archiver or prefix can be dropped while every server is down.
+
+**Test.** The script, which failed before the fix. Only the soak runs it.

@@ -36,7 +36,6 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - The cut's search is bounded, but remains (journal/bug-cut-search-gives-up.md).
 - In a new cluster, an archive that is restored before a newer backup keeps that backup's values of its prefixes out (the manual gives the order).
 - If a prefix is added while keys await their backup, a power cut can tear an unsynced transaction across the old and the new prefixes.
-- After a power cut and `archive --to` the surviving archiver, a cold start accepts the loss before it checks for a dropped one. The check still comes before any key is written.
 - A restore that is run again while keepers still clear a settled loss makes the archive look awaited.
 - A cold start's own last wait may hang if the servers restart.
 - `create --for-restore` in a folder of `up` leaves its link at the old cluster.

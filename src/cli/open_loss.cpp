@@ -4,6 +4,7 @@
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "cli/progress.h"
+#include "command/options.h"
 
 namespace tessera::cli {
 namespace {
@@ -41,6 +42,13 @@ uint64_t read_number(Admin& admin, const std::string& name) {
 
 void write_number(Admin& admin, const std::string& name, uint64_t number) {
   admin.write_notes({{key_of(admin, name), std::to_string(number)}});
+}
+
+// After a power cut the servers hold no cluster, and status has no time.
+int64_t require_time(Admin& admin) {
+  if (const ClusterStatus status = admin.look(); !status.shards.empty()) return status.now_ms;
+  if (const std::optional<int64_t> now_ms = admin.cluster_ms()) return *now_ms;
+  fail(kNotApplied, "nothing was changed, because no server tells the time. Start the servers first");
 }
 
 std::optional<BackupsPart> read_part(Admin& admin, const std::string& key, uint64_t loss) {
@@ -121,7 +129,7 @@ void settle_loss(Admin& admin, uint64_t loss, bool waits) {
 }
 
 void note_change(Admin& admin, const Archiving& before, const Archiving& after) {
-  const auto note = [&](const char* name) { write_number(admin, name, admin.look().now_ms); };
+  const auto note = [&](const char* name) { write_number(admin, name, require_time(admin)); };
   const auto stays = [&](const std::string& address) {
     return std::ranges::count(after.archivers, address) != 0;
   };

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A restore that may lack synced writes needs --allow-older (docs/archive.md, "After a loss").
 
 At a power cut, the first archiver's disk goes back to before a synced write. The operator drops the second
