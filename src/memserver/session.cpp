@@ -54,6 +54,7 @@ Session::Next Session::turn(Workspace& workspace) {
 
 // Sends this turn's replies, or what is left of an earlier turn's.
 Session::Next Session::send(Workspace& workspace, Bytes bytes) {
+  server_.end_if_restored();
   const bool resuming = !unsent_.empty();
   if (resuming) bytes = Bytes(unsent_).substr(unsent_from_);
   if (!bytes.empty()) {
