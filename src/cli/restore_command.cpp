@@ -133,6 +133,13 @@ void check_flags(const Flags& flags, const Config& config, const Origin& origin,
   if (needs_no_keys && !flags.is_whole())
     throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
   require_lost_keys(flags, origin, loss);
+  // etcd may be older than the archive, so its silence proves nothing.
+  if (!origin.is_archive() && loss.took_all && loss.awaits_archive() && !flags.without_archive &&
+      loss.spec.archiving.archivers.empty()) {
+    throw Failure(TESSERA_INVALID,
+                  "nothing was restored. Name each copy of the archive with --archive, or pass "
+                  "--without-archive if there is none");
+  }
   if (!origin.is_archive() && follows_a_loss(flags, loss) && loss.spec.starts_lost != 0 &&
       loss.spec.archiving.archivers.empty()) {
     throw Failure(
@@ -241,6 +248,38 @@ void restore_from(const Flags& flags, Origin& origin) {
   if (is_awaited && !has_ended) tell_next_step(flags, loss, origin, left_out);
 }
 
+// No client has seen a key since the loss of all, so whatever an earlier restore has left may be replaced. The
+// files alone decide which source a prefix comes from, and so a repeat decides the same.
+void restore_both(const Flags& flags, Origin& backup, Origin& archive) {
+  if (backup.is_archive() || !archive.is_archive() || !flags.is_whole())
+    throw Failure(TESSERA_INVALID, "--archive takes an archive, beside a whole backup");
+  cli::Admin admin(keeper::require_config_with_etcd());
+  const cli::OpenLoss loss = cli::await_open_loss(admin.config());
+  if (!loss.took_all || !loss.awaits_archive())
+    throw Failure(TESSERA_CONFLICT, "--archive needs a cluster that has lost all its keys and awaits them");
+  archiver::Wish wish = wish_of(flags);
+  backup.verify(wish, {}, flags.threads);
+  insist_on_latest(flags, loss, archive, wish);
+  archive.verify(wish, {}, flags.threads);
+  const std::optional<Prefixes> whole = archive.whole_prefixes({backup.archiving().prefixes});
+  if (!whole) throw Failure(TESSERA_INVALID, "these files of 0.4.0 do not name their prefixes");
+  const Prefixes archived = archive.time_ms() >= backup.time_ms() ? *whole : Prefixes();
+
+  ClientSettings client = admin.config().client;
+  client.last_loss = loss.last_number;
+  Restored tally;
+  const Share of_backup{.left_out = archived};
+  SharedSource rest(backup.source(), of_backup);
+  restore(client, rest, flags.threads, true, true, tally);
+  if (!archived.empty()) replace_unseen_keys(flags, client, archive.source(), archived, tally);
+  if (cli::await_open_loss(admin.config()).number > loss.number)
+    throw Failure(TESSERA_UNAVAILABLE, "a loss was accepted while the restore ran. Run it again");
+  cli::note_backup(admin);
+  cli::settle_loss(admin, loss.number);
+  std::cout << fmt::format("restored {} keys, and took {} prefixes from the archive\n", tally.written.load(),
+                           archived.size());
+}
+
 void finish(const Flags& flags) {
   cli::Admin admin(keeper::require_config_with_etcd());
   const cli::OpenLoss loss = cli::await_open_loss(admin.config());
@@ -266,7 +305,12 @@ void finish(const Flags& flags) {
 void run_restore(const Flags& flags) {
   if (flags.finish) return finish(flags);
   if (flags.names.empty()) throw CLI::RequiredError("FILE");
-  Origin origin(flags.names, [] { return keeper::require_config().client.secret; });
+  const auto secret = [] { return keeper::require_config().client.secret; };
+  Origin origin(flags.names, secret);
+  if (!flags.archives.empty()) {
+    Origin archive(flags.archives, secret);
+    return restore_both(flags, origin, archive);
+  }
   flags.check ? check(flags, origin) : restore_from(flags, origin);
 }
 
@@ -296,6 +340,9 @@ void tessera::cli::add_restore_command(CLI::App& app) {
                    "Go on although a transaction is left in part, and name its keys");
   command.add_flag("--without-archive", flags->without_archive,
                    "After a loss, take all keys from the backup, because there is no archive to follow");
+  command.add_option("--archive", flags->archives, "An archiver's folder or HOST:PORT, to restore with the backup")
+      ->allow_extra_args(false)
+      ->excludes("--without-archive", "--check", "--at");
   command.add_option("--key", flags->keys, "Restore only this key")
       ->allow_extra_args(false)
       ->excludes("--part");

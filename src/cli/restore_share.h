@@ -9,6 +9,7 @@ namespace tessera::backup {
 
 struct RestoreFlags : BulkFlags {
   std::vector<std::string> names;
+  std::vector<std::string> archives;
   bool overwrite = false;
   bool keep_existing = false;
   bool check = false;
