@@ -33,6 +33,7 @@ struct Flags {
   // journal/switches.md.
   std::string password_file;
   std::string metrics;
+  bool no_password = false;
 };
 
 // Only numeric addresses are taken, so that what was checked is what is bound.
@@ -49,6 +50,10 @@ Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
   settings.address = net::Address{flags.bind, flags.port}.text();
   if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
+  if (settings.password.empty() && !flags.no_password) {
+    throw std::runtime_error(
+        "pass --password-file, or --no-password to serve whoever connects through this user's programs");
+  }
   if (!is_loopback(flags.bind) && settings.password.empty()) {
     throw std::runtime_error("listening on " + flags.bind +
                              " needs --password-file, because it is not loopback");
@@ -134,6 +139,8 @@ void add_commands(CLI::App& app) {
   command.add_option("--port", flags->port, "0 picks a free one");
   command.add_option("--bind", flags->bind, "The address to listen on. Any but loopback needs a password");
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
+  command.add_flag("--no-password", flags->no_password, "Serve this user's programs on loopback, proxies too")
+      ->excludes("--password-file");
   command.add_option("--metrics", flags->metrics, "HOST:PORT on which to serve /metrics and /health");
   command.add_option("--threads", flags->threads, "At most one for each 64 MiB of --buffer-memory")
       ->check(CLI::Range(1, 64));
