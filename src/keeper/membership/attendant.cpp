@@ -208,7 +208,8 @@ Task<> Attendant::await_record() {
 }
 
 // Any keeper writes the record once it lacks what that keeper knew a turn before. So it is written about once
-// a second, however many there are. What one overwrites of another's, that one puts back.
+// a second, however many there are. It replaces only the record that it has merged, so a put that arrives late
+// lowers no count.
 Task<> Attendant::keep_recording() {
   for (ProgressRecord before;;) {
     const Time began = env_.now();
@@ -226,7 +227,7 @@ Task<> Attendant::keep_recording() {
       read_at_ = began;
       if (!entries->empty()) record_revision_ = entries->front().revision;
       if (is_due && board_.read()->etcd_has_spec && began >= write_at_)
-        tasks_.spawn(write_record(archive::encode(before)));
+        tasks_.spawn(write_record(archive::encode(before), value_of(*entries)));
     }
     tried_at_ = began;
     record_tried_.notify();
@@ -234,10 +235,10 @@ Task<> Attendant::keep_recording() {
   }
 }
 
-Task<> Attendant::write_record(std::string record) {
+Task<> Attendant::write_record(std::string record, std::string replaced) {
   const Time asked = env_.now();
   write_at_ = Time::max();
-  co_await coordinator_.transact({.puts = {{kProgressKey, std::move(record)}}});
+  co_await coordinator_.commit(kProgressKey, std::move(record), std::move(replaced));
   write_at_ = env_.now() + std::min<Duration>(kTimesACommit * (env_.now() - asked), kViewLease);
 }
 

@@ -48,7 +48,7 @@ class Attendant {
   bool may_end_lapse(const Attendance::Reading& reading, Known& known);
   Task<> await_record();
   Task<> keep_recording();
-  Task<> write_record(std::string record);
+  Task<> write_record(std::string record, std::string replaced);
   Task<> keep_compacting();
 
   Env& env_;

@@ -10,7 +10,7 @@
 
 namespace tessera {
 
-// A list of this prefix leaves out a record that another secret has sealed, which is then overwritten.
+// A list of this prefix leaves out a record that another secret has sealed, so `create` erases that.
 constexpr const char* kProgressPrefix = "progress/";
 constexpr const char* kProgressKey = "progress/counts";
 
