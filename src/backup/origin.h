@@ -15,6 +15,7 @@ class Origin {
   // It reads only the first header. Standard input, which is "-", is first copied to a temporary file.
   Origin(const std::vector<std::string>& names, const std::function<Secret()>& secret);
 
+  bool is_scan() const { return scan_.has_value(); }
   bool is_archive() const { return archive_.has_value(); }
   bool is_archive_of(uint64_t cluster_id) const { return archive_ && archive_->cluster_id() == cluster_id; }
   ArchiveDisks& archive() { return archive_.value(); }

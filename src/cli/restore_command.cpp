@@ -271,7 +271,14 @@ void restore_both(const Flags& flags, Origin& backup, Origin& archive) {
   const Share of_backup{.left_out = archived};
   SharedSource rest(backup.source(), of_backup);
   restore(client, rest, flags.threads, true, true, tally);
-  if (!archived.empty()) replace_unseen_keys(flags, client, archive.source(), archived, tally);
+  if (!archived.empty()) {
+    replace_unseen_keys(flags, client, archive.source(), archived, tally);
+  } else if (backup.is_scan()) {
+    const Share only_ids{.own = {}, .adds_ids = true};
+    SharedSource ids(archive.source(), only_ids);
+    client.refills = true;
+    restore(client, ids, flags.threads, false, true, tally);
+  }
   if (cli::await_open_loss(admin.config()).number > loss.number)
     throw Failure(TESSERA_UNAVAILABLE, "a loss was accepted while the restore ran. Run it again");
   cli::note_backup(admin);
