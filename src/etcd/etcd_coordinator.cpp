@@ -8,6 +8,8 @@ using nlohmann::json;
 
 // In base64 this is more than a jumbo frame.
 constexpr size_t kTrialBytes = 7 * kKiB;
+// While a process accepts a second secret, it shows that by a seal under this and its announced key.
+constexpr const char* kAcceptsPrefix = "accepts/";
 
 int64_t integer(const json& object, const char* name) { return std::stoll(object.value(name, "0")); }
 
@@ -81,10 +83,34 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
   co_return entries;
 }
 
+// etcd compares bytes, and while the secret is being changed an expected value may have either seal.
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {
+  std::vector<Pair> sealed = transaction.expects;
+  for (auto& [key, value] : sealed) value = value.empty() ? "" : etcd::seal(secret_, {key}, value);
+  for (;;) {
+    std::vector<Stored> found;
+    if (co_await try_to_transact(transaction, sealed, secret_.values().size() > 1 ? &found : nullptr))
+      co_return true;
+    const std::vector<Pair> tried = sealed;
+    for (const Stored& stored : found) {
+      for (size_t i = 0; i < sealed.size(); ++i) {
+        if (stored.place.key == sealed[i].key && !sealed[i].value.empty() &&
+            etcd::unseal(secret_, {sealed[i].key}, stored.sealed) == transaction.expects[i].value)
+          sealed[i].value = stored.sealed;
+      }
+    }
+    if (sealed == tried) co_return false;
+  }
+}
+
+Task<bool> EtcdCoordinator::try_to_transact(const Transaction& transaction, std::vector<Pair> sealed_expects,
+                                            std::vector<Stored>* found) {
   json request = {{"compare", json::array()}, {"success", json::array()}, {"failure", json::array()}};
+  const auto is_put = [&](const std::string& key) {
+    return std::ranges::count(transaction.puts, key, &Pair::key) != 0;
+  };
   std::string keys;
-  for (const Pair& pair : transaction.expects) {
+  for (const Pair& pair : sealed_expects) {
     const std::string& key = pair.key;
     const std::string& expected = pair.value;
     keys += (keys.empty() ? "" : " or ") + key;
@@ -96,8 +122,10 @@ Task<bool> EtcdCoordinator::transact(Transaction transaction) {
     if (expected.empty()) {
       compare("MOD", "EQUAL", "mod_revision", "0");
     } else {
-      compare("VALUE", "EQUAL", "value", to_base64(etcd::seal(secret_, {key}, expected)));
+      compare("VALUE", "EQUAL", "value", to_base64(expected));
     }
+    if (found != nullptr && !is_put(key))
+      request["failure"].push_back({{"request_range", {{"key", name_of(key)}}}});
   }
   for (const auto& [key, value] : transaction.puts) {
     const std::string sealed = to_base64(etcd::seal(secret_, {key}, value));
@@ -113,7 +141,9 @@ Task<bool> EtcdCoordinator::transact(Transaction transaction) {
     std::vector<Pair> held;
     for (const json& response : reply.value("responses", json::array())) {
       for (const Stored& stored : parse_range(response.at("response_range"))) {
-        if (auto value = etcd::unseal(secret_, stored.place, stored.sealed))
+        if (found != nullptr) found->push_back(stored);
+        if (auto value = etcd::unseal(secret_, stored.place, stored.sealed);
+            value && is_put(stored.place.key))
           held.push_back({stored.place.key, *value});
       }
     }
@@ -172,7 +202,48 @@ Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duratio
     if (!co_await call("kv/put", put)) co_return false;
   }
   announced_.sealed = sealed;
+
+  const Secret::Values secrets = secret_.values();
+  if (secrets.size() == 1 && announced_.accepts.empty()) co_return true;
+  const etcd::Place place{kAcceptsPrefix + key, announced_.place.lease};
+  const std::string accepts = etcd::seal(secrets.back(), place, "");
+  const json put = {{"key", name_of(place.key)}, {"value", to_base64(accepts)}, {"lease", place.lease}};
+  if (announced_.accepts != accepts && co_await call("kv/put", put)) announced_.accepts = accepts;
   co_return true;
+}
+
+Task<std::vector<std::string>> EtcdCoordinator::reseal() {
+  const Secret::Values secrets = secret_.values();
+  const auto all = co_await list_sealed("");
+  if (!all) co_return std::vector{last_error_};
+  const auto has_seal = [&](const std::string& key, const std::string& secret) {
+    return std::ranges::any_of(*all, [&](const Stored& stored) {
+      return stored.place.key == key && etcd::unseal(secret, stored.place, stored.sealed);
+    });
+  };
+  std::vector<std::string> problems;
+  for (const Stored& stored : *all) {
+    const std::string& key = stored.place.key;
+    if (!key.starts_with(kKeeperPrefix)) continue;
+    const std::string keeper = "keeper " + key.substr(std::strlen(kKeeperPrefix));
+    if (!has_seal(key, secrets.front())) {
+      problems.push_back(keeper + ": it does not use the first secret");
+    } else if (secrets.size() > 1 && !has_seal(kAcceptsPrefix + key, secrets.back())) {
+      problems.push_back(keeper + ": it does not accept the second secret");
+    }
+  }
+  if (!problems.empty()) co_return problems;
+  for (const auto& [place, sealed, revision] : *all) {
+    if (!place.lease.empty() || etcd::unseal(secrets.front(), place, sealed)) continue;
+    const std::optional<std::string> value = etcd::unseal(secret_, place, sealed);
+    if (value) {
+      const Transaction again{.puts = {{place.key, *value}}};
+      co_await try_to_transact(again, {{place.key, sealed}}, nullptr);
+    }
+    if (value || place.key == kSpecKey || place.key.starts_with(kViewPrefix))
+      problems.push_back(prefix_ + place.key + " in etcd: it is not sealed with the first secret");
+  }
+  co_return problems;
 }
 
 Task<bool> EtcdCoordinator::withdraw() {

@@ -24,6 +24,9 @@ class EtcdCoordinator final : public Coordinator {
 
   // Ends the announcement now, so that others need not wait for it to lapse.
   Task<bool> withdraw();
+  // Seals every value with the secret that this process proves, once all live keepers prove and accept the
+  // same secrets. Returns what was in the way, or had to be sealed again, so call it until nothing was.
+  Task<std::vector<std::string>> reseal();
   // How many calls etcd has not answered.
   uint64_t unanswered() const { return unanswered_; }
   const std::shared_ptr<etcd::Session>& session() const { return session_; }
@@ -36,13 +39,17 @@ class EtcdCoordinator final : public Coordinator {
   };
   struct Announcement {
     etcd::Place place;
-    std::string sealed;  // Empty unless it is known to be stored.
+    std::string sealed;   // Empty unless it is known to be stored.
+    std::string accepts;  // What was last stored under kAcceptsPrefix.
   };
 
   // Calls etcd, and hands the answer to `read`, which may throw if it makes no sense.
   Task<bool> call(std::string path, nlohmann::json request,
                   std::function<void(const nlohmann::json&)> read = {});
   Task<std::optional<std::vector<Stored>>> list_sealed(std::string prefix);
+  // The values that were found where `expects` did not hold go to `found`, if that is not null.
+  Task<bool> try_to_transact(const Transaction& transaction, std::vector<Pair> sealed_expects,
+                             std::vector<Stored>* found);
   std::vector<Stored> parse_range(const nlohmann::json& range) const;
   std::string name_of(const std::string& key) const { return etcd::to_base64(prefix_ + key); }
 

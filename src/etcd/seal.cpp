@@ -28,15 +28,17 @@ std::string mac(const std::string& secret, const Place& place, Bytes value) {
 }  // namespace
 
 std::string seal(const Secret& secret, const Place& place, Bytes value) {
-  return std::string(value) + mac(secret.value, place, value);
+  return std::string(value) + mac(secret.values().front(), place, value);
 }
 
 std::optional<std::string> unseal(const Secret& secret, const Place& place, Bytes sealed) {
   if (sealed.size() < kMacBytes) return std::nullopt;
   const Bytes value = sealed.substr(0, sealed.size() - kMacBytes);
-  if (sodium_memcmp(mac(secret.value, place, value).data(), &sealed[value.size()], kMacBytes) != 0)
-    return std::nullopt;
-  return std::string(value);
+  for (const std::string& accepted : secret.values()) {
+    if (sodium_memcmp(mac(accepted, place, value).data(), &sealed[value.size()], kMacBytes) == 0)
+      return std::string(value);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tessera::etcd

@@ -17,9 +17,10 @@ struct Place {
   std::string lease;  // Its id, in decimal. Empty if there is none.
 };
 
+// It uses the secret that this process proves.
 std::string seal(const Secret& secret, const Place& place, Bytes value);
 
-// Returns the value if the secret has sealed it for that place.
+// Returns the value if a secret that this process accepts has sealed it for that place.
 std::optional<std::string> unseal(const Secret& secret, const Place& place, Bytes sealed);
 
 }  // namespace tessera::etcd

@@ -8,6 +8,7 @@ namespace tessera::memserver {
 struct Verdict {
   wire::Welcome welcome;
   wire::Mac traffic_key{};
+  std::string secret;  // That the peer has proved.
 };
 
 // `facts` is what the peer is told if it is admitted, and `path` is the connection as the server sees it.

@@ -36,6 +36,7 @@ struct Gate {
   std::function<void()> wake;
   // By then the peer must have proved the secret and set up any encryption. It is empty once it has.
   std::optional<Time> deadline;
+  std::string secret;  // That it has proved.
 };
 
 }  // namespace tessera::memserver

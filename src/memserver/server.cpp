@@ -44,10 +44,15 @@ void Server::sweep() {
     for (const auto& [connection, gate] : gates_) gates.push_back(gate);
   }
   const Time now = env_.now();
+  const Secret::Values accepted = secret_.values();
+  // Each of them dials again at once, and a whole fleet's handshakes would hold up its requests.
+  int cuts_left = 64;
   for (const auto& gate : gates) {
     std::unique_lock held(gate->mutex);
     const std::optional<Time> deadline = gate->deadline;
+    const bool is_outdated = !deadline && std::ranges::count(accepted, gate->secret) == 0;
     held.unlock();
+    if (is_outdated && gate->state == Gate::State::kOpen && cuts_left-- > 0) gate->shut(Gate::State::kCut);
     if (deadline && now >= *deadline) gate->shut(Gate::State::kDropped);
   }
 }

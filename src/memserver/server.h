@@ -27,7 +27,8 @@ class Server {
   // One for each thread. It lasts as long as the server.
   Workspace& add_workspace(size_t turn_bytes);
 
-  // Drops the peers that are past their deadline. Call it every second or so.
+  // Drops the peers that are past their deadline, and cuts some of those whose secret is no longer accepted.
+  // Call it every second or so.
   void sweep();
 
   // Applications are refused while more connections than this are open.

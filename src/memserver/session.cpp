@@ -106,6 +106,8 @@ void Session::admit(Turn& turn) {
   phase_ = verdict.welcome.admission == wire::Admission::kAdmitted ? Phase::kServing : Phase::kClosing;
   if (verdict.welcome.encrypted != 0) traffic_key_ = verdict.traffic_key;
   turn.put(bytes_of(verdict.welcome));
+  const std::scoped_lock held(gate_->mutex);
+  gate_->secret = std::move(verdict.secret);
 }
 
 bool Session::cut(Turn& turn, uint64_t connection) {

@@ -27,10 +27,14 @@ std::string read_secret(const std::string& path) {
   return secret;
 }
 
+void check_length(const std::string& secret, const std::string& path) {
+  if (secret.size() < kLeastSecretBytes)
+    throw std::runtime_error("the secret in " + path + " could be guessed: it needs at least 16 bytes");
+}
+
 std::string read_own_secret(const std::string& path) {
   std::string secret = read_secret(path);
-  if (secret.size() < 16)
-    throw std::runtime_error("the secret in " + path + " could be guessed: it needs at least 16 bytes");
+  check_length(secret, path);
   return secret;
 }
 

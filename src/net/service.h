@@ -9,6 +9,8 @@ namespace tessera::net {
 std::string read_secret(const std::string& path);
 // The same for a server, which also refuses one that is short.
 std::string read_own_secret(const std::string& path);
+constexpr size_t kLeastSecretBytes = 16;
+void check_length(const std::string& secret, const std::string& path);
 
 // Opens a stand-in for each of standard input, output and error that is closed. The next file or socket would
 // otherwise get that number, and with it the program's messages. Using a stand-in fails, as it did before.

@@ -26,7 +26,8 @@ std::optional<LinkFault> Handshake::answer_greeting(Stream& stream) {
   const Path path = stream.path(Side::kCaller);
   proof_.path = wire::digest_of(path);
   proof_.wants_encryption = may_go_plain(secret_.encryption, path) ? 0 : 1;
-  proof_.mac = wire::Derivation(secret_.value, greeting_.nonce, proof_).proof_mac();
+  proved_ = secret_.values().front();
+  proof_.mac = wire::Derivation(proved_, greeting_.nonce, proof_).proof_mac();
   const Bytes piece = bytes_of(proof_);
   // Before the send, in which this thread may lose its processor while the server reads its clock.
   asked_at_ = env_.now();
@@ -40,7 +41,7 @@ LinkFault Handshake::accept_welcome(Stream& stream) {
   if (welcome_.admission == wire::Admission::kWrongVersion) return LinkFault::kWrongVersion;
   if (welcome_.admission == wire::Admission::kCrowded) return LinkFault::kCrowded;
   if (welcome_.admission != wire::Admission::kAdmitted) return LinkFault::kWrongSecret;
-  const wire::Derivation derived(secret_.value, greeting_.nonce, proof_);
+  const wire::Derivation derived(proved_, greeting_.nonce, proof_);
   if (!wire::same(welcome_.mac, derived.welcome_mac(welcome_))) return LinkFault::kWrongSecret;
   if (incarnation_ != 0 && incarnation_ != welcome_.incarnation) return LinkFault::kRestarted;
   if (welcome_.encrypted != 0) stream.encrypt(Side::kCaller, bytes_of(derived.traffic_key()));

@@ -35,6 +35,7 @@ class Handshake {
 
   Env& env_;
   const Secret& secret_;
+  std::string proved_;  // The secret may change before the welcome comes.
   uint64_t incarnation_;
   bool greeted_ = false;
   Time asked_at_;

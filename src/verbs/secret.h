@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
+#include <vector>
 
 namespace tessera {
 
@@ -18,11 +20,16 @@ enum class Encryption : uint8_t {
 };
 
 struct Secret {
-  Secret() = default;
-  Secret(std::string text) : value(std::move(text)) {}  // NOLINT(google-explicit-constructor)
-  Secret(const char* text) : value(text) {}             // NOLINT(google-explicit-constructor)
+  // This process proves the first. While the secret is being changed there is a second, and it accepts both.
+  using Values = std::vector<std::string>;
 
-  std::string value;
+  Secret() : Secret("") {}
+  Secret(const char* text) : Secret(std::string(text)) {}  // NOLINT(google-explicit-constructor)
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  Secret(std::string text) : values([fixed = Values{std::move(text)}] { return fixed; }) {}
+
+  // Any thread may call it. See net/secret_file.h.
+  std::function<Values()> values;
   Encryption encryption = Encryption::kAuto;
 };
 

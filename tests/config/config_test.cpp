@@ -117,7 +117,7 @@ max_in_flight_bytes = 70_000_000
   std::string error;
   const Config config = load_config(dir.path() / "c.toml", error).value_or(Config{});
   ASSERT_EQ(error, "");
-  EXPECT_EQ(config.client.secret.value, "open sesame");
+  EXPECT_THAT(config.client.secret.values(), ElementsAre("open sesame"));
   EXPECT_THAT(config.etcd, ElementsAre("e1:2379", "[::1]:2379"));
   EXPECT_EQ(config.etcd_prefix, "eu/");
   EXPECT_THAT(config.client.servers, ElementsAre("m1:7400", "m2:7400"));
