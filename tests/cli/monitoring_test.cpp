@@ -1,4 +1,4 @@
-// The shipped alert rules, in a real Prometheus that watches a real cluster under faults.
+// The shipped alert rules and dashboard, in a real Prometheus that watches a real cluster under faults.
 #include <fmt/format.h>
 
 #include <regex>
@@ -62,6 +62,17 @@ TEST_F(Monitoring, EveryMetricOfTheRulesHasDataAndNoAlertIsRaised) {
   const std::regex metric("tessera_(?!archiver_)[a-z_]+");
   for (std::sregex_token_iterator name(rules.begin(), rules.end(), metric), end; name != end; ++name)
     EXPECT_TRUE(eventually([&] { return !query(*name).empty(); })) << *name;
+
+  const json dashboard = json::parse(support::read_file(TESSERA_SOURCE_DIR "/packaging/dashboard.json"));
+  for (const json& panel : dashboard.at("panels")) {
+    for (const json& target : panel.at("targets")) {
+      std::string expression = target.at("expr");
+      for (const auto& [variable, value] :
+           {std::pair{"job", "tessera"}, {"gateway_job", "tessera-gateway"}, {"__rate_interval", "1m"}})
+        expression = std::regex_replace(expression, std::regex(std::string("\\$") + variable), value);
+      ASSERT_TRUE(eventually([&] { return !query(expression).empty(); })) << expression;
+    }
+  }
 }
 
 TEST_F(Monitoring, ATotalLossPages) {
@@ -192,6 +203,21 @@ TEST(Clocks, AKeeperWhoseClockIsOffIsReported) {
                                    "FAKETIME_DONT_FAKE_MONOTONIC=1"});
   const support::Process keeper(command);
   support::Prometheus(cluster, {{"tessera-more", {address}}}).expect_alert("TesseraClockOff");
+}
+
+TEST(Top, NamesTheKeyThatIsWrittenMost) {
+  const LocalCluster cluster({"--memory", "256MiB"});
+  const std::jthread writer([&](const std::stop_token& stop) {
+    Client client({.config_path = cluster.config()});
+    for (int i = 0; !stop.stop_requested(); ++i) {
+      EXPECT_EQ(client.put(i % 2 == 0 ? "hot\033key" : std::to_string(i), "v").status, TESSERA_OK);
+    }
+  });
+  std::string screen;
+  EXPECT_TRUE(eventually([&] {
+    screen = cluster.tessera({"top", "--rows", "1"}).out;
+    return std::regex_search(screen, std::regex(R"(\nhot\\x1bkey +\d +[1-9])"));
+  })) << screen;
 }
 
 }  // namespace
