@@ -27,7 +27,7 @@ install(TARGETS tessera_program tessera-memd tessera-lab)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/tessera)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tessera)
-install(FILES alerts.yml DESTINATION share/doc/tessera/packaging)
+install(FILES alerts.yml dashboard.json Dockerfile kubernetes.yaml DESTINATION share/doc/tessera/packaging)
 # The manual links to these too.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/benchmarks ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal
   DESTINATION share/doc/tessera USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)

@@ -14,7 +14,7 @@ with Cluster(memory="512MiB", archive=True) as cluster:
     config, file = cluster.dir / "cluster.toml", cluster.dir / "secret"
     config.write_text('encryption = "always"\n' + config.read_text())
     redis = Resp(cluster.gateway(threads=1, timeout_ms=10000))
-    load = cluster.start_bench(keys=50_000, clients=16, rate=40_000, seconds=30)
+    load = cluster.start_bench(keys=50_000, clients=16, rate=40_000, seconds=50)
     time.sleep(3)
     for _ in range(0 if CONTROL else 3):
         old, new = file.read_text().strip(), os.urandom(32).hex()
