@@ -110,10 +110,12 @@ void serve(const Flags& flags) {
   const auto threads =
       static_cast<unsigned>(std::clamp<uint64_t>(settings.buffer_bytes / kBytesOfAThread, 1, flags.threads));
   settings.max_connections = connections_that_fit(settings.max_connections, threads);
+  net::Descriptor of_systemd(::sd_listen_fds(0) > 0 ? SD_LISTEN_FDS_START : -1);
   configure_heap();
   const int signals = net::catch_stop_signals();
   net::Loop loop;
-  const Server server(loop, std::move(settings), open_clients(threads, flags.settings.client_bytes()));
+  const Server server(loop, std::move(settings), open_clients(threads, flags.settings.client_bytes()),
+                      std::move(of_systemd));
   std::optional<metrics::Endpoint> endpoint;
   if (!flags.metrics.empty()) {
     endpoint.emplace(

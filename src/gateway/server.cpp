@@ -36,13 +36,14 @@ bool is_own_user(const net::Descriptor& socket) {
 
 }  // namespace
 
-Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients)
+Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients, net::Descriptor listening)
     : shared_{std::move(settings)} {
   for (Client& client : clients) workers_.emplace_back(shared_, std::move(client));
   const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
   for (Worker& worker : workers_) worker.await_store(deadline);
-  listener_ = loop.listen_for_sockets(shared_.settings.address,
-                                      [this](net::Descriptor socket) { accept(std::move(socket)); });
+  listener_ = loop.listen_for_sockets(
+      shared_.settings.address, [this](net::Descriptor socket) { accept(std::move(socket)); },
+      std::move(listening));
   shared_.port = listener_->port();
 }
 

@@ -12,7 +12,7 @@ class Server {
  public:
   // Starts a worker for each client, and gives them some time to reach the store before it listens. Throws
   // std::system_error if it cannot listen.
-  Server(net::Loop& loop, Settings settings, std::vector<Client> clients);
+  Server(net::Loop& loop, Settings settings, std::vector<Client> clients, net::Descriptor listening = {});
   // Answers the commands that are in flight first.
   ~Server();
 

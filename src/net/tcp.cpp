@@ -213,8 +213,12 @@ class TcpStream final : public Stream, Poller::Handler {
 
 class TcpListener final : public Listener, Poller::Handler {
  public:
-  TcpListener(Env& env, Poller& poller, const std::string& address, std::function<void(Descriptor)> accept)
-      : Handler(poller), accept_(std::move(accept)), pause_(env, [this] { resume(); }) {
+  TcpListener(Env& env, Poller& poller, const std::string& address, std::function<void(Descriptor)> accept,
+              Descriptor listening)
+      : Handler(poller),
+        accept_(std::move(accept)),
+        socket_(std::move(listening)),
+        pause_(env, [this] { resume(); }) {
     const std::string what = "cannot listen on " + address;
     const std::optional<Address> parsed = parse_address(address);
     const Resolved resolved = parsed ? resolve_now(*parsed) : Resolved{};
@@ -222,11 +226,21 @@ class TcpListener final : public Listener, Poller::Handler {
       throw std::system_error(EINVAL, std::generic_category(), what + " (not HOST:PORT, or an unknown host)");
     }
     const Endpoint& endpoint = resolved.endpoints.front();
-    socket_ = open_socket(endpoint);
-    or_throw(socket_.get(), what);
-    set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
-    or_throw(::bind(socket_.get(), endpoint.address(), endpoint.length), what);
-    or_throw(::listen(socket_.get(), SOMAXCONN), what);
+    if (socket_.is_open()) {
+      sockaddr_storage bound{};
+      socklen_t length = sizeof bound;
+      or_throw(::getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&bound), &length), what);
+      if (length != endpoint.length || std::memcmp(&bound, endpoint.address(), length) != 0)
+        throw std::system_error(EINVAL, std::generic_category(),
+                                what + " (the socket that was passed has another)");
+      or_throw(::fcntl(socket_.get(), F_SETFL, O_NONBLOCK), what);
+    } else {
+      socket_ = open_socket(endpoint);
+      or_throw(socket_.get(), what);
+      set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+      or_throw(::bind(socket_.get(), endpoint.address(), endpoint.length), what);
+      or_throw(::listen(socket_.get(), SOMAXCONN), what);
+    }
     or_throw(wait_for(socket_.get(), EPOLLIN), what);
   }
   ~TcpListener() override { leave(socket_.get()); }
@@ -283,8 +297,8 @@ std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, S
 }
 
 std::unique_ptr<Listener> tcp_listen(Env& env, Poller& poller, const std::string& address,
-                                     std::function<void(Descriptor)> accept) {
-  return std::make_unique<TcpListener>(env, poller, address, std::move(accept));
+                                     std::function<void(Descriptor)> accept, Descriptor listening) {
+  return std::make_unique<TcpListener>(env, poller, address, std::move(accept), std::move(listening));
 }
 
 }  // namespace tessera::net

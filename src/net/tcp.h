@@ -11,6 +11,6 @@ std::unique_ptr<Stream> tcp_connect(Env& env, Poller& poller, Resolver& resolver
                                     StreamEvents& events);
 std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, StreamEvents& events);
 std::unique_ptr<Listener> tcp_listen(Env& env, Poller& poller, const std::string& address,
-                                     std::function<void(Descriptor)> accept);
+                                     std::function<void(Descriptor)> accept, Descriptor listening);
 
 }  // namespace tessera::net
