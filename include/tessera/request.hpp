@@ -76,6 +76,9 @@ class Request {
   static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
     return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
   }
+  static Request erase_prefix(std::string_view prefix, std::uint64_t cursor = 0) {
+    return Request(TESSERA_DELETE_PREFIX, prefix).set(&tessera_request::cursor, cursor);
+  }
 
   // The steps are carried out all at one instant, or not at all.
   static Request transaction(const std::vector<Request>& steps) {

@@ -100,6 +100,7 @@ class AsyncClient(Inspectable):
     ttl = _awaited(_operations.ttl)
     mark = _awaited(_operations.mark)
     scan_page = _awaited(_operations.scan_page)
+    delete_prefix_page = _awaited(_operations.delete_prefix_page)
     commit = _awaited(_operations.commit)
     snapshot = _awaited(_operations.snapshot)
     transact = _awaited(_operations.transact)
@@ -110,6 +111,14 @@ class AsyncClient(Inspectable):
     get_counter = _awaited(_operations.get_counter)
     delete_counter = _awaited(_operations.delete_counter)
     update = _awaited(_operations.update)
+
+    async def delete_prefix(self, prefix: Data) -> int:
+        """Deletes, one by one, each key with that prefix that is there throughout. Returns how many."""
+        deleted, cursor = await self.delete_prefix_page(prefix)
+        while cursor != 0:
+            more, cursor = await self.delete_prefix_page(prefix, cursor)
+            deleted += more
+        return deleted
 
     async def scan(self, prefix: Data = b"", *, values: bool = False) -> AsyncIterator[Entry]:
         """The keys that start with `prefix`, in no order. One that is always there comes at least once."""

@@ -167,6 +167,15 @@ def scan_page(
     return one(raw, _requests.as_page, timeout)
 
 
+def delete_prefix_page(
+    prefix: Data, cursor: int = 0, *, timeout: float | None = None
+) -> Call[tuple[int, int]]:
+    """Deletes the keys of one page of a scan. Gives their number, and the next cursor or 0 after the last."""
+    raw = request(_abi.DELETE_PREFIX, prefix)
+    raw.cursor = _requests.in_range("cursor", cursor, 0, 2**64)
+    return one(raw, lambda result: (int(result.counter), int(result.cursor)), timeout)
+
+
 def update(
     key: Data,
     function: _functions.UpdateFunction,

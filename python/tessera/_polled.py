@@ -60,6 +60,7 @@ class PolledClient(Inspectable):
     ttl = _started(_operations.ttl)
     mark = _started(_operations.mark)
     scan_page = _started(_operations.scan_page)
+    delete_prefix_page = _started(_operations.delete_prefix_page)
     commit = _started(_operations.commit)
     snapshot = _started(_operations.snapshot)
     transact = _started(_operations.transact)

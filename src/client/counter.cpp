@@ -105,7 +105,7 @@ Task<> Counters::keep_writing(Tally& tally) {
     if (!deadline) break;
     Countdown countdown{1, Signal(env_)};
     Errand errand{&countdown};
-    std::unique_ptr<Submission> write = make_write(TESSERA_UPDATE, tally.part, *deadline, errand);
+    std::unique_ptr<Submission> write = engine_.make_errand(TESSERA_UPDATE, tally.part, *deadline, errand);
     write->update = plan;
     write->update_context = &tally;
     write->keeps_expiry = write->expiry_is_relative =
@@ -265,8 +265,8 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   std::vector<Errand> parts(kParts, {&countdown});
   std::string value;  // Each plan copies it at once.
   for (size_t part = 0; part < kParts; ++part) {
-    std::unique_ptr<Submission> write =
-        make_write(TESSERA_UPDATE, key_of_part(request->key(), part), request->deadline, parts[part]);
+    std::unique_ptr<Submission> write = engine_.make_errand(TESSERA_UPDATE, key_of_part(request->key(), part),
+                                                            request->deadline, parts[part]);
     write->update = erase_part;
     write->update_context = &value;
     write->keeps_expiry = true;
@@ -281,16 +281,6 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   const std::string part = key_of_part(request->key(), 0);
   const bool is_announced = co_await announce(part, request->deadline);
   answer(std::move(request), is_announced ? Cause{} : Cause{TESSERA_UNKNOWN, kNoAnswer.message});
-}
-
-std::unique_ptr<Submission> Counters::make_write(tessera_op op, Bytes key, Time deadline, Errand& errand) {
-  auto write =
-      std::make_unique<Submission>(op, 0, Record{.key = key}, KeyHash{key, cluster_.geometry().hash_seed});
-  write->errand = &errand;
-  write->submitted = env_.now();
-  write->deadline = deadline;
-  engine_.budget().charge(*write);
-  return write;
 }
 
 void Counters::answer(std::unique_ptr<Submission> request, Cause cause) {

@@ -64,7 +64,6 @@ class Counters {
   void fail(Tally& tally, Cause cause, Time due);
   Task<> sum(std::unique_ptr<Submission> request);
   Task<> erase(std::unique_ptr<Submission> request);
-  std::unique_ptr<Submission> make_write(tessera_op op, Bytes key, Time deadline, Errand& errand);
   void answer(std::unique_ptr<Submission> request, Cause cause);
 
   Engine& engine_;

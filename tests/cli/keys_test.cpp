@@ -70,6 +70,9 @@ TEST(Keys, ScanKeepsEachKeyOnOneLine) {
   EXPECT_THAT(cluster.tessera({"scan", "a", "--values"}), prints("a\\x0a\\x1b[2J\\x5c\tx\\x09y\n"));
   EXPECT_THAT(cluster.tessera({"scan", "b", "-0"}), prints(std::string("b\0", 2)));
   EXPECT_EQ(std::ranges::count(cluster.tessera({"scan"}).out, '\n'), 2);
+  EXPECT_EQ(cluster.tessera({"del", "--prefix", ""}).code, 2);
+  EXPECT_THAT(cluster.tessera({"del", "--prefix", "a"}), prints("1\n"));
+  EXPECT_THAT(cluster.tessera({"scan"}), prints("b\n"));
 }
 
 TEST(Keys, AnOptionWithoutItsValueTakesNoOtherWord) {

@@ -314,10 +314,32 @@ TEST_F(Operations, AScanForKeysLeavesLargeValuesUnread) {
   EXPECT_THAT(client.scan("", [&](const ScanEntry& entry) { seen.insert(entry.key + entry.value); }),
               is_ok());
   EXPECT_EQ(seen, keys);
-  // A record with request ids is read whole, and so is the index.
+  // Both read the index.
   const uint64_t with_values = client.stats().bytes_received;
   EXPECT_THAT(client.scan("", [](const ScanEntry&) {}, true), is_ok());
-  EXPECT_GT(client.stats().bytes_received - with_values, with_values - before + (2 * value.size()));
+  EXPECT_GT(client.stats().bytes_received - with_values, with_values - before + (7 * value.size() / 2));
+}
+
+TEST_F(Operations, ADeleteByPrefixTakesJustThoseKeys) {
+  std::deque<std::string> keys;
+  std::vector<Request> puts = {Request::put("in", "out"), Request::put("out:in:", "out")};
+  for (int i = 0; i < 3000; ++i) {
+    puts.push_back(Request::put(keys.emplace_back("in:" + std::to_string(i)), "value"));
+    if (i % 3 == 0) puts.back().expire_after(1h);
+    if (i % 5 == 0) puts.back().request_id("id");
+  }
+  ASSERT_THAT(client.call_all(puts), testing::Each(is_ok()));
+  ASSERT_THAT(client.erase("in:5"), is_ok());
+  EXPECT_EQ(client.erase_prefix("").status, TESSERA_INVALID);
+  EXPECT_EQ(client.call(Request::erase_prefix("in:").if_present()).status, TESSERA_INVALID);
+
+  const Answer erased = client.erase_prefix("in:");
+  EXPECT_THAT(erased, is_ok());
+  EXPECT_EQ(erased.counter, 2999);
+  std::set<std::string> left;
+  EXPECT_THAT(client.scan("", [&](const ScanEntry& entry) { left.insert(entry.key); }), is_ok());
+  EXPECT_THAT(left, testing::ElementsAre("in", "out:in:"));
+  EXPECT_TRUE(client.call(Request::put("in:10", "value").request_id("id")).repeated);
 }
 
 TEST_F(Operations, AScanReadsOnlyTheKeysOfRecordsThatItDoesNotReturnWhole) {
