@@ -25,6 +25,7 @@ So lint cost about as much as three builds, and half of a build was parsing.
 | Precompiled standard headers | **Taken**, for targets of four files or more. Lint runs without them, so it still finds a missing `#include`. A compiler cache turns them off. |
 | One build for asan and fuzz | Not built. Coverage counters would slow the tests that watch the clock. |
 | Tests on real processes beside builds of low priority | Not tried. They judge waits, and priority does not share out caches or the disk. |
+| clang-tidy beside the tests on real processes, under `SCHED_IDLE` | **Taken** later, when CI had grown to 861 s. Before them it had taken about 100 s of the whole machine. It writes nothing, and the tests mostly sleep. |
 | Three busy steps at once, and then one ctest for all real processes | **Taken.** The widest tests start first, because narrow ones otherwise take each core as it comes free. |
 
 With these, the builds take 1,430 s for release, 1,640 for asan and 900 for tsan. Building and running both simulator stages took 3,650 s, of which about 500 were the hunt described below.

@@ -88,12 +88,12 @@ sources() {
 }
 
 # tidy PRESET PATTERN [GENERATED...] has a build folder of its own, so that it need not wait for a build. That has no
-# precompiled headers, which would hide a missing #include.
+# precompiled headers, which would hide a missing #include. Two run at once, and only on cores that are idle.
 tidy() {
   local folder=build/lint-$1
   configure "$1" -B "$folder" -DTESSERA_TESTS=ON -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON || return
   (($# == 2)) || cmake --build "$folder" --target "${@:3}" || return
-  run-clang-tidy-22 -p "$folder" -j "$JOBS" -quiet "$2" 2>&1 |
+  chrt --idle 0 run-clang-tidy-22 -p "$folder" -j $(((JOBS + 1) / 2)) -quiet "$2" 2>&1 |
     { grep -Ev '^(\[ *[0-9]+/|[0-9]+ warnings? generated|$)' || true; }
 }
 
@@ -171,7 +171,8 @@ busy_step() {
   step "$@"
 }
 
-# First comes all that only needs processor time. The tests that watch the clock then have the machine to themselves.
+# First come the builds and the simulator. The tests that watch the clock mostly sleep on their cores, so clang-tidy runs
+# beside them. It gives way to them, and leaves them the disk.
 run_test() {
   local name
   (($# > 0)) || set -- "${TEST_STAGES[@]}"
@@ -185,12 +186,14 @@ run_test() {
   if is_among asan "$@"; then busy_step build-asan in_spare_time build asan "${ASAN_FOLDERS[@]/%/_test}"; fi
   if is_among tsan "$@"; then busy_step build-tsan in_spare_time build tsan "${TSAN_FOLDERS[@]/%/_test}"; fi
   if is_among fuzz "$@"; then busy_step build-fuzz in_spare_time build fuzz fuzz_test; fi
-  if is_among lint "$@"; then
-    busy_step tidy in_spare_time tidy release .
-    busy_step tidy-sim in_spare_time tidy sim "^$PWD/(testing|tests)/sim/" testing/sim/TESSERA_{PROBE,MUTANT}.inc
+  if [[ ${STEPS[*]} == *build-* ]]; then
+    wait
+    step processes check_processes "$@"
   fi
-  wait
-  if [[ ${STEPS[*]} == *build-* ]]; then step processes check_processes "$@"; fi
+  if is_among lint "$@"; then
+    step tidy tidy release .
+    step tidy-sim tidy sim "^$PWD/(testing|tests)/sim/" testing/sim/TESSERA_{PROBE,MUTANT}.inc
+  fi
   end_steps
 }
 
