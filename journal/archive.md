@@ -33,7 +33,7 @@ The first rule took a stream off the list as soon as a quarter of the log waited
 
 **A sync is a request of its own.** A flag on writes would have grown `tessera_request`, and a reader must be able to sync too. The price is that a sync does not know its write, which an accepted loss may have undone. At first only each key's first sync after a loss failed, much as `fsync` reports an error once. But of two threads that had written one key, the second was then told that its lost write was saved. Counting the writes would not help, since a retry can use up another thread's failure. So every sync of that shard now fails until the client is replaced, and a store that replaces another inherits the count of losses. A sync that named its write's request id would spare the new client. A seed showed that this also strikes a client that opens after the loss, if its first view is an older one. It cannot tell, so that stays.
 
-**The head of a file records the synced length.** Without it, damage in the middle looks like a torn end, and a restore would silently give old values. It is written after the sync, and so costs no second one. Damage to the very last batches before a power cut still looks torn. A restore from both folders then takes [the longer copy](bug-damaged-archive-end-looks-torn.md).
+**The head of a file records the synced length.** Without it, damage in the middle looks like a torn end, and a restore would silently give old values. It is written after the sync, and so costs no second one. Damage to the very last batches before a power cut still looks torn. A restore from both folders then takes [the longer copy](bugs/damaged-archive-end-looks-torn.md).
 
 ## What a review found
 

@@ -203,7 +203,7 @@ In seed 6107650, 16 shards that each purged every 3 s were never all at rest, so
 
 | seed | what went wrong | fix | test |
 |---|---|---|---|
-| 8138643, 8180415 on `570b626` | **Two restarts that `ok-to-stop` had cleared lost a segment.** The first server held a block whose move no table showed yet. | See [its entry](bug-restart-after-an-unrecorded-move.md). | `ARestartFollowsOneThatTookAnUnrecordedBlock` |
+| 8138643, 8180415 on `570b626` | **Two restarts that `ok-to-stop` had cleared lost a segment.** The first server held a block whose move no table showed yet. | See [its entry](bugs/restart-after-an-unrecorded-move.md). | `ARestartFollowsOneThatTookAnUnrecordedBlock` |
 | 8037047 on `570b626` | A fault of the test. An index was resized without etcd, and then five of six servers crashed while the sixth was cut off. etcd went on without that draft, and the shard was given up. The sixth returned with the draft before the new era had begun, so keepers asked for `recover-etcd`, which the operator of `losses` never ran. | It does so if, when the keeper raised the doubt, a server's memory had a later view than etcd, from a term that etcd had left behind. The seed then passes on that commit. A review found that any ordinary draft met the condition without its last part: a keeper that ignored drafts failed 3 of 200 seeds, and now fails 56. | |
 | 7000096 on `4fcdf5a` | The same fault: that operator did not run `recover-etcd` when etcd was doubted. Here the server with the draft then crashed too. | The same, and the seed then passes on that commit. Looking at the servers only when the operator came round was too late for it. | |
 
@@ -212,7 +212,7 @@ In seed 6107650, 16 shards that each purged every 3 s were never all at rest, so
 A rack with the home died while the shard's keeper was refused by the standby, and the other keeper had only just restarted. Every key answered "lost" after 3 s, although the standby answered the client.
 No data was lost, and status had been right to say "whole".
 
-This is [`cut-off-keeper-says-lost-too-soon`](bug-cut-off-keeper-says-lost-too-soon.md), which `09b41d1` fixed later. With only that commit's change to the client applied to `570b626`, the seed runs the same up to the
+This is [`cut-off-keeper-says-lost-too-soon`](bugs/cut-off-keeper-says-lost-too-soon.md), which `09b41d1` fixed later. With only that commit's change to the client applied to `570b626`, the seed runs the same up to the
 crash, and then passes: every key is read 3.5 s after it. The story `TheHomeDiesWhileItsKeeperMissesTheStandby` covers it.
 
 The shard waited so long because the restarted keeper stood down too. The rack was more than `m` servers, so it compared heartbeats, and that of its own last run seemed to see better. `Heartbeat::answers` should show that a keeper
@@ -227,8 +227,8 @@ Each ran on a commit that was later rebased, so the stories stand for them.
 | 87 of several profiles | At 2+1 in racks `aabc`, rack a died. Before the keeper missed it, it dropped the silent b, and in the same commit gave each server of a a whole vote. No server heard of that view, but its quorum had restarted, so it was marked as unproven. | No voter gains weight in a commit that drops a member. The next commit follows an announcement to the voters as they were. | `ARackDiesJustBeforeAServerIsDropped` |
 | 80 of `pipelines` | A dead server's address led to the home, and the view came to know the home by it. `ok-to-stop` found no member at the home's own address and cleared it, which stranded the shard. | It refuses an address whose server is up in a view under another. | `TheHomeIsKnownByADeadServersAddress` |
 | 3 of `failovers` | While one standby awaited a replay and another was silent, each waiting get read the stamp again whenever any reading was answered. The backlog on that connection lasted for over 30 s. The first guess, a shrunken index, was wrong. | A reading that is under way serves them all. | `GetsWaitForOneStandbyWhileAnotherAwaitsAReplay` |
-| 72 of `full` | **`move-finds-no-room`, [since fixed](bug-full-shards-and-moves.md).** The move did not wait behind the shrinking index: it went on failing to allocate its copy after the last resize. The simulator's tiny parts take an extent each, so a copy filled over half of a server. | | |
-| 91 of `full` | **`full-shard-cannot-clean`, [since fixed](bug-full-shards-and-moves.md).** Only one narrow segment could be placed. The trace suggests that the cleaner filled it with half of a wide victim, found no more room, freed it, and began again, 630 times. Why the reserve was gone is not known. | | |
+| 72 of `full` | **`move-finds-no-room`, [since fixed](bugs/full-shards-and-moves.md).** The move did not wait behind the shrinking index: it went on failing to allocate its copy after the last resize. The simulator's tiny parts take an extent each, so a copy filled over half of a server. | | |
+| 91 of `full` | **`full-shard-cannot-clean`, [since fixed](bugs/full-shards-and-moves.md).** Only one narrow segment could be placed. The trace suggests that the cleaner filled it with half of a wide victim, found no more room, freed it, and began again, 630 times. Why the reserve was gone is not known. | | |
 
 For seed 87 the keeper could have pinged the voters before each change of votes. That leaves the time of one commit open. The chosen rule costs one more commit, during which the racks keep their old weights.
 `AFailoverLosesTouchWithTheOnlyOtherRack` loses a second rack just then, so its mutant lacked a quorum to do harm with. The story now has two voters more.

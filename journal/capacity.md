@@ -68,9 +68,9 @@ The script `upgrade-of-an-overfull-cluster` upgrades the worst of these shapes w
 
 - **The code is no shorter.** These files had 1,266 lines, and have about 1,370. `Room` shrank by a quarter and lost its recursion and its five special figures, but the berths, the placement of all shards together and the raising of homes are new.
   `FailoverRoom` stays, because after a loss status must still say whether the next would find room, and the count above is too pessimistic for that.
-- **Without etcd homes could not spread,** which [stopped puts](bug-etcd-outage-fills-a-shard.md).
+- **Without etcd homes could not spread,** which [stopped puts](bugs/etcd-outage-fills-a-shard.md).
 - **Keepers of 0.3 keep room by the old rule,** so the count does not hold while both kinds run.
-- **Shards were taken to be of one size,** which [placed keys broke](bug-placed-keys-leave-no-room-to-fail-over.md).
+- **Shards were taken to be of one size,** which [placed keys broke](bugs/placed-keys-leave-no-room-to-fail-over.md).
 
 **Wrong guesses.** That a spare berth on every server was needed for planned moves. On servers of 256 MiB it would have cost a fifth of the room, and blocks can make way for it until they need it themselves.
 And that one count would do for racks. It asked for a berth for every shard in three zones, since it let the other shards put all their copies in one.

@@ -11,7 +11,7 @@ The first two were found by running those of CI's scripts that send signals with
 | `orphaned-write-forgets-its-id`, `replayed-write-forgets-its-id` | The order once ended at once, probably because the standby served it between the signal and its stop. | They wait until its threads have stopped. |
 | `deletes-fill-the-cluster` | Its load gave up after 2 s without progress, three times. That run did not record the status. | It loads once, with the 10 s that other set-ups have. |
 
-The two scripts about request ids still give the order 0.3 s to reach the home. With a search of the home's memory in place of that, the shard did not come back in four runs of four. The search probably kept the standby paused for over 2 s, which [ends the watch](bug-unwatched-crash-waits.md).
+The two scripts about request ids still give the order 0.3 s to reach the home. With a search of the home's memory in place of that, the shard did not come back in four runs of four. The search probably kept the standby paused for over 2 s, which [ends the watch](bugs/unwatched-crash-waits.md).
 
 **Every script that starts a gateway** could find its port taken, as one of these runs did. The harness had the kernel choose a port, and let it go again. The gateway's own test of `sock_diag` draws from the same ports, and is the likely taker. The harness now chooses a port below that range.
 

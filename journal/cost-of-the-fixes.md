@@ -122,7 +122,7 @@ In the median run, an operation costs 3.1 µs in clients, 2.3 in servers, and 0.
 | CPU-seconds of the whole machine | 112.7, 99.0, 96.7 | 94.8, 92.6, 92.5 |
 | Longest wait, ms | 155, 161, 160 | 154, 150, 157 |
 
-The main job has no transactions, syncs or backups, and what the fixes cost those has not been timed. [Atomic commands in the gateway](bug-mset-is-seen-in-part.md) cost much.
+The main job has no transactions, syncs or backups, and what the fixes cost those has not been timed. [Atomic commands in the gateway](bugs/mset-is-seen-in-part.md) cost much.
 
 `benchmarks/archive.py 1` and the demo then ran on `131b0045` and on `9022bed4`, in the same way. The later one has a CAS more for each chunk, a second receipt in keepers' writes, and a second sync for each batch of an archiver. No run had a wrong answer, and no demo lost a write.
 

@@ -8,6 +8,6 @@ reached their deadline of 10 s. In the trace that was read, it had every view, n
 The known issue `overload-collapse` has the same symptom.
 
 **A put that ended as unknown.** It was caught once. The put had logged its record in epoch 5, and was 4 s old when its client looked again, in epoch 7, whose planned move had replayed the log. Rivals had moved the slot four versions on,
-and the put could no longer show that [its number was its own](bug-replaced-put-misstates-its-record.md). Unknown is then the only true answer, and the manual names that case.
+and the put could no longer show that [its number was its own](bugs/replaced-put-misstates-its-record.md). Unknown is then the only true answer, and the manual names that case.
 
 The two original runs had no trace, so that they had these causes is an inference from equal symptoms.

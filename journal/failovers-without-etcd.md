@@ -8,9 +8,9 @@
 | Every view is a draft first, and etcd follows | It saves a sound etcd's 3 to 10 ms, which the lease hides anyway. A keeper would never learn from a commit that another has claimed its shard. Not built. |
 | **A commit waits 25 ms for etcd, and then goes on as a draft** | Chosen. With a sound etcd nothing changes. |
 
-[Drafts](bug-move-without-etcd-stops-gets.md) were barred from failovers for two reasons, and both had lapsed.
+[Drafts](bugs/move-without-etcd-stops-gets.md) were barred from failovers for two reasons, and both had lapsed.
 
-- **A draft that reached few servers may be stored late,** so it was to change no member. But [the draft after an unanswered commit](bug-unanswered-fence-stops-growth-without-etcd.md) has since carried members and the spec, since no commit drops a member that the view before it may give data to. An earlier try had left a paused server down for the whole outage. Its return is now a draft too.
+- **A draft that reached few servers may be stored late,** so it was to change no member. But [the draft after an unanswered commit](bugs/unanswered-fence-stops-growth-without-etcd.md) has since carried members and the spec, since no commit drops a member that the view before it may give data to. An earlier try had left a paused server down for the whole outage. Its return is now a draft too.
 - **Every copy had to take a draft,** lest one outlive the voters and pass for current. That mattered while etcd could vouch for such a copy. Now the view is unproven unless all the copies are there, and one of those has the fence. Level 3 keeps the old rules, because keepers of 0.3.1 still let etcd vouch.
 
 **Drafts are stored in their own term.** Before, only a new claim stored one. That stopped the worker for several calls of etcd, again every 200 ms until the keeper had noticed the outage, and a claim that succeeded threw away the state of every job. `ViewStore` now repeats one transaction in the background until a read shows its outcome. Only a view that it did not write calls for a claim.

@@ -65,4 +65,4 @@ The sandbox came back unchanged, on one key, as one more kind of command in a ba
 | Fail that `redis.call` | `redis.pcall` would catch it, and the script would commit half of its work. |
 | Refuse two different `KEYS` at once, and end a script that reaches for another key with an error that it cannot catch (chosen) | Nothing is applied. |
 
-django-redis takes the same fallback after any error reply. [Its bug](bug-django-redis-miscounts.md) says how that is prevented.
+django-redis takes the same fallback after any error reply. [Its bug](bugs/django-redis-miscounts.md) says how that is prevented.

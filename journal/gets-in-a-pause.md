@@ -1,6 +1,6 @@
 # Gets go on through a planned pause
 
-**Problem.** If the last keeper crashed between the fence of a move or a rehash and its end, that shard answered no get until a keeper ran ([`last-keeper-crashes-in-a-pause`](bug-last-keeper-crashes-in-a-pause.md)). A growing shard is paused for about 4% of the time, so the window was not small.
+**Problem.** If the last keeper crashed between the fence of a move or a rehash and its end, that shard answered no get until a keeper ran ([`last-keeper-crashes-in-a-pause`](bugs/last-keeper-crashes-in-a-pause.md)). A growing shard is paused for about 4% of the time, so the window was not small.
 
 | option | verdict |
 |---|---|

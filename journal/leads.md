@@ -19,7 +19,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 ## Syncs and losses
 
 - An unsynced delete from before `accept-loss` can still be undone by a refill, by a shared fingerprint or in a full shard.
-- Three give-ups of one shard within about 32 s, with etcd going back, can still strand a client (journal/bug-era-repeats.md).
+- Three give-ups of one shard within about 32 s, with etcd going back, can still strand a client (journal/bugs/era-repeats.md).
 - A sync now reads its key's whole value: 1,000 syncs of 1 MiB values read 1,031 MiB.
 
 ## Restores and archivers
@@ -33,7 +33,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - A keeper of 0.4.0 that gives up a loss neither keeps old clients out nor keeps ghosts.
 - While given-up slots await a backup, no sync succeeds (in the manual).
 - Streams that keepers of 0.4.0 began do not name their archiver. After a loss of everything, an old copy of the right folder passes while no archiver answers.
-- The cut's search is bounded, but remains (journal/bug-cut-search-gives-up.md).
+- The cut's search is bounded, but remains (journal/bugs/cut-search-gives-up.md).
 - In a new cluster, an archive that is restored before a newer backup keeps that backup's values of its prefixes out (the manual gives the order).
 - If a prefix is added while keys await their backup, a power cut can tear an unsynced transaction across the old and the new prefixes.
 - A restore that is run again while keepers still clear a settled loss makes the archive look awaited.
@@ -85,7 +85,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - A split's child is born only once a copy of the parent answers. While the parent is stranded, the child's keys answer "unavailable" and not "lost". From reading.
 - While etcd is down, a parent's view keeps its child's first one, so a view that is nearly full may not fit a failover. From reading.
 - No test of CI runs real processes with `--lease-ms 0`. One run of `chaos` for 20 s passed.
-- `slow-clock-believes-a-snapshot` has [a fix that is built and not finished](bug-slow-clock-believes-a-snapshot.md).
+- `slow-clock-believes-a-snapshot` has [a fix that is built and not finished](bugs/slow-clock-believes-a-snapshot.md).
 - No test mixes programs of `285443c9` with those that set a chunk's flag or keep two receipts. That they work together comes from reading.
 - The mutant `etcd_votes` still also takes out the doubt of a view, since its extra vote would count for the absent too.
 - `accept-loss` timed out on an overfull group of which half was paused.
@@ -130,7 +130,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
 - About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
 - The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once.
-  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bug-rehashes-starve-moves.md) has the cause.
+  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bugs/rehashes-starve-moves.md) has the cause.
   - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.
   - The open `one-place-fills-its-whole-group` showed its bug in only two runs of four.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.

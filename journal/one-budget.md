@@ -71,6 +71,6 @@ The wrong guess was that clients which rest would shorten the run queue. Their m
 
 `overload-collapse` passed one run of two, with 46 and 69% in the first storm and over 90% in the second, so it stays open. On eight cores, `many-writers` had a p99 of 1.2, 2.9 and 1.2 s, against 0.6 and 1.4 s before and a goal of 1.
 
-`slow-link-waits` is no matter of overload: [each turn at one key takes three round trips](bug-slow-link-waits.md).
+`slow-link-waits` is no matter of overload: [each turn at one key takes three round trips](bugs/slow-link-waits.md).
 
 **Tests.** `TickingClient.*`, `RequestWindow.*` and `AnOverloadedHomeIsGivenARest`. That story took 20 ms of lateness for overload. It now demands that this holds nothing, and that 80 ms does.

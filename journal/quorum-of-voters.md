@@ -37,6 +37,6 @@ the keeper's memory of its own view and by a mark in etcd. A new keeper with an 
 | Allow the shape, and let it wait after `m` losses | Status could never say `whole`, and the second parity would not buy what it seems to. |
 | **A quorum is always a majority, and `create` refuses fewer than `2m+1` servers** | Chosen. It costs 2+2 a fifth server, and changes nothing for a code with `k` above `m`. Both guards and their mutants are gone. |
 
-That choice was [undone](bug-small-groups-do-not-fail-over.md), because such groups must still fail over. Racks are not refused, because a group with too few has always been allowed to run. `can_lose` counts the quorum too, so 1+1 in two racks says that it can lose none.
+That choice was [undone](bugs/small-groups-do-not-fail-over.md), because such groups must still fail over. Racks are not refused, because a group with too few has always been allowed to run. `can_lose` counts the quorum too, so 1+1 in two racks says that it can lose none.
 
 **The price.** When most of a group is silent at once, its shards wait, where two servers used to be enough. Each failover takes one or two more commits, after the pause.

@@ -26,7 +26,7 @@ seven were reserve. The reserve for a full log now gives way there.
 | Refuse when the folded records reach the quota | A whole log more is accepted, which on small servers is a fifth of the shard. Deleting a fifth then freed nothing. |
 | Add the log, times the share of recent folds that was new data | Overwrites after a load were taken for new keys, and refused at 87%. With no margin, a new keeper also took a refusal back. |
 | That, where the share falls at once, with a margin each way | Overwrites that filled the log of a starved keeper just after a load were refused at 70%. |
-| **Refuse by the folded records, and only hold writers back by that estimate** | Chosen. See `bug-full-by-estimate.md`. |
+| **Refuse by the folded records, and only hold writers back by that estimate** | Chosen. See `bugs/full-by-estimate.md`. |
 
 `usable_bytes` used to be bytes of records, and was compared with bytes of keys and values. Puts of 8 bytes were refused at 31% of it. It is now the live bytes at which the rule above
 would refuse, with the growth of the index foreseen.

@@ -10,7 +10,7 @@ Seeds below 4,100,000 ran at 7f8429b0, and the others at f43d9c0c.
   stripes each part padded half a stripe. That was over the 2% of garbage for which an idle shard cleans a segment. Records are now held back until a part's padding is at most 1/128 of it.
   A higher threshold would have left that garbage for good. The story is `CleaningInSmallPartsComesToAnEnd`.
 - **4107961: the simulator's mistake.** A keeper's thread was still stalled when the last phase cut the other keeper off and crashed `m` servers. That phase now waits until some other keeper runs.
-- **4001856 and 4116858** are in [`leaked-extents`](bug-leaked-extents.md) and [`full-while-indexes-grow`](bug-full-while-indexes-grow.md).
+- **4001856 and 4116858** are in [`leaked-extents`](bugs/leaked-extents.md) and [`full-while-indexes-grow`](bugs/full-while-indexes-grow.md).
 
 ## Open
 

@@ -33,7 +33,7 @@ Neither is the main cause. An earlier death adds nothing on the keepers' side.
 
 **A receipt for each round.** With [receipts](receipts.md), all the rounds of one message ended together. The six lanes of a transfer then all read and then all wrote, so 75 MB at 100 Mbit/s took 14.8 s. With a receipt behind each round it takes 7.7 s again.
 
-**[A failover goes on](bug-pause-restarts-a-long-failover.md)** where its last try stopped.
+**[A failover goes on](bugs/pause-restarts-a-long-failover.md)** where its last try stopped.
 
 One later run at the same rate had these changes, and also cheaper encryption and a changed client, so it was further below its peak and shows no change's own gain. A keeper's death cost 164 ms, against 562 before. A killed home cost 413 ms and a silent one 1,712, so **both still miss their targets.**
 

@@ -47,7 +47,7 @@ Only the last was built.
    A gift belongs to the parent as long as the parent's view has yet to split.
 5. **Fence and seal,** as for a rehash. Each copy's log and tables are then copied to the child's extents on the same server.
 6. **Commit** the parent's view with half the slice, active. It holds the child's first view, which is the parent's fenced one with the other half. This commit is the split.
-7. **Birth.** Once a quorum shows that view, the parent's keeper puts the child's first view in etcd, unless etcd has one. Until the child's worker has claimed it, [the parent's keeps it](bug-split-waits-for-etcd.md).
+7. **Birth.** Once a quorum shows that view, the parent's keeper puts the child's first view in etcd, unless etcd has one. Until the child's worker has claimed it, [the parent's keeps it](bugs/split-waits-for-etcd.md).
 8. The parent drops the child's first view when etcd has an active one.
 
 Each side keeps its slots' numbers, salts, epochs and addresses. A frame of the other half names a slot that is not there, as after a rehash, so folds and replays pass over it. A segment of the other half is left out when a table is read.

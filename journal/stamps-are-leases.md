@@ -1,7 +1,7 @@
 # A stamp is a lease
 
 **Problem.** With no keeper, a client waited 2 s for a stamp and then went on. So a home or a whole group that had been put back to a snapshot
-[answered with old values](bug-restore-goes-unnoticed.md). A restored server equals a paused one byte for byte, so the only cure is to wait.
+[answered with old values](bugs/restore-goes-unnoticed.md). A restored server equals a paused one byte for byte, so the only cure is to wait.
 
 ## The rule
 

@@ -1,8 +1,8 @@
 # Every group has `2m+1` votes of its own
 
-**Problem.** A group of at most `2m` servers or racks has no majority left after `m` losses, so etcd [cast the missing votes](bug-small-groups-do-not-fail-over.md). An etcd that has gone back
+**Problem.** A group of at most `2m` servers or racks has no majority left after `m` losses, so etcd [cast the missing votes](bugs/small-groups-do-not-fail-over.md). An etcd that has gone back
 casts them twice. Each way of noticing that earned a mechanism: the start times of its processes, a count of each key's writes, the dates of its replies, and a read through every member before and after a commit.
-A dozen bugs came of those, and [one was left](bug-etcd-snapshot-that-keeps-time.md) with a proof that nothing of the kind can close it. To a new keeper, a snapshot that keeps time looks like an etcd that sat idle.
+A dozen bugs came of those, and [one was left](bugs/etcd-snapshot-that-keeps-time.md) with a proof that nothing of the kind can close it. To a new keeper, a snapshot that keeps time looks like an etcd that sat idle.
 That proof names the way out, which is a third place that remembers.
 
 **Decision.** Such a group adds a memory server that only votes. It is the same program, and holds only the directory. etcd's vote, runs and dates are gone, and with them every request to its `/metrics`.
@@ -37,7 +37,7 @@ The rule is that whatever the data survives must leave a majority. That is any `
 
 ## The proof that went with the runs
 
-The runs had a second job. When most voters had restarted or been given up, a keeper went on with the copies that were left [if the same etcd still had the view](bug-stale-survivor-of-a-power-cut.md).
+The runs had a second job. When most voters had restarted or been given up, a keeper went on with the copies that were left [if the same etcd still had the view](bugs/stale-survivor-of-a-power-cut.md).
 The same snapshot defeats that, and gives an old value.
 
 | option | verdict |
@@ -58,8 +58,8 @@ So the simulator now takes a rack for one crash only while `2m+1` racks have vot
 
 ## What else ends
 
-- [`spare-makes-a-small-group-weaker`](bug-spare-makes-a-small-group-weaker.md). Four servers and a voter keep five votes when a spare comes and goes. Five servers without a voter are still short after a loss, as four are, and the runbook says to add one.
-- [`slow-etcd-disk-stops-a-small-group`](bug-slow-etcd-disk-stops-a-small-group.md). A small group's failover now makes the same calls as a large one's.
+- [`spare-makes-a-small-group-weaker`](bugs/spare-makes-a-small-group-weaker.md). Four servers and a voter keep five votes when a spare comes and goes. Five servers without a voter are still short after a loss, as four are, and the runbook says to add one.
+- [`slow-etcd-disk-stops-a-small-group`](bugs/slow-etcd-disk-stops-a-small-group.md). A small group's failover now makes the same calls as a large one's.
 
 ## Tests
 

@@ -23,4 +23,4 @@ The usual capacity keeps room for the loss of one server. A cluster that is full
 **Wrong guesses.** That 3+2 in five racks could lose two servers again once it had rebuilt a dead rack's blocks. Its data can, but the dead rack keeps its vote, and status was right.
 And that nine servers in three zones lose room with a zone. They lose none, because a zone that is one server short already bounds the usual capacity. Eight in four zones do.
 
-`spare-makes-a-small-group-weaker` had already [ended with the voters](votes-of-a-small-group.md). What is left of it is that `2m+1` servers with no voter are not whole after a loss, and [no rule can change that](bug-spare-makes-a-small-group-weaker.md).
+`spare-makes-a-small-group-weaker` had already [ended with the voters](votes-of-a-small-group.md). What is left of it is that `2m+1` servers with no voter are not whole after a loss, and [no rule can change that](bugs/spare-makes-a-small-group-weaker.md).

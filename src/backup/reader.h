@@ -9,7 +9,7 @@
 
 namespace tessera::backup {
 
-// With so many, keys spread as evenly as in a random order. See journal/bug-restore-outgrows-its-index.md.
+// With so many, keys spread as evenly as in a random order. See journal/bugs/restore-outgrows-its-index.md.
 constexpr uint32_t kMixingPasses = 4;
 // A block with fewer is read only once. Beside values of that size, an index takes next to no room.
 constexpr uint32_t kLeastEntriesToMix = 128;

@@ -322,7 +322,7 @@ void two_servers_die_in_turn_while_the_home_is_draining(Stage& stage) {
 }
 
 // With one of three racks out, only one of the other two can be a quorum. See
-// journal/bug-votes-only-for-a-whole-group.md.
+// journal/bugs/votes-only-for-a-whole-group.md.
 template <bool kLarger>
 void a_second_of_three_racks_dies(Stage& stage) {
   stage.put_some();

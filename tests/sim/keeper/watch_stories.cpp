@@ -100,7 +100,7 @@ void a_watched_home_goes_back_while_a_firewall_hides_its_standby(Stage& stage) {
   stage.expect_value("gold", "new");
 }
 
-// Outside the standby, nothing tells this from the story above. See journal/bug-unwatched-crash-waits.md.
+// Outside the standby, nothing tells this from the story above. See journal/bugs/unwatched-crash-waits.md.
 void a_standby_dies_while_nobody_watches(Stage& stage) {
   stage.client("gold").leave();
   stage.keeper().kill();

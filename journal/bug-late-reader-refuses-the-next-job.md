@@ -1,5 +1,0 @@
-# late-reader-refuses-the-next-job
-
-**It is fixed.** It shares a mechanism with [stalled-client-applies-twice](bug-stalled-client-applies-twice.md), whose entry covers it too.
-
-**Test.** `tests/repros/late-reader-refuses-the-next-job.py`.

@@ -1,13 +1,0 @@
-# `long-del-shuts-writers-out`
-
-**Found by** an independent test of the fix of [unseen-close-undoes-a-later-write](bug-unseen-close-undoes-a-later-write.md), which caused it.
-
-**How it showed.** While a `DEL` of 600,000 keys ran, a `SET` of one that it had removed got `UNAVAILABLE`.
-
-**Cause.** A command that goes key by key held all its keys until it ended.
-
-**Fix.** It lets go of those that it has passed.
-
-**Cost.** 16 bytes for each key. A write of a key that it has yet to reach still waits, and may be refused, because the command would undo it.
-
-**Tests.** `UnseenClose.ALongMsetLetsGoOfTheKeysThatItHasWritten`, and the script. The script `long-del-holds-its-last-keys` shows what remains, and is expected to fail.

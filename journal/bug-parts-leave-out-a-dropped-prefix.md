@@ -1,9 +1,0 @@
-# `parts-leave-out-a-dropped-prefix`
-
-**Found by** an independent test.
-
-**What did not hold.** After a loss, a backup and the archive bring back the keys of both (docs/archive.md, "After a loss").
-
-[scan-backup-keeps-the-archive-out](bug-scan-backup-keeps-the-archive-out.md) has the same mechanism, and its entry covers this bug too.
-
-**Test.** The script.

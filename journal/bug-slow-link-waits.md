@@ -1,22 +1,0 @@
-# `slow-link-waits`, `seed-589167` and `seed-469662`
-
-These are **open**.
-
-**Found by** the manual and the simulator.
-
-**How they show.** With no fault, many of 100 clients with round trips of 50 ms that each increment one key reach their deadline of 10 s. In the two seeds, a put on a link of 40 KB a second passed its deadline,
-once while the index kept growing and once behind 39 other puts. No answer is wrong.
-
-**Cause.** A write that depends on the key's value needs a claim, a log step and a publish, and no two can overlap. At 50 ms each, 100 of them take 15 s even if no turn is wasted. A resize of the index also restarts every request in flight.
-
-**Why there is no fix here.** Each increment must see the one before it, and clients learn of each other only through servers that have no logic. So any protocol needs a round trip for each writer, and enough writers pass any deadline. Only logic on the server
-could merge them. Carrying requests across a resize was not tried. The two seeds give other runs since the code has changed, so they no longer show it.
-
-Clients that are near their servers and merely poll seldom [no longer wait so for one key](bug-one-second-tick-never-gets-its-turn.md).
-
-The script's 100 turns would have to take under two round trips each. A writer must see the slot that the last one published, read that record beside its claim, and have its own on the standbys before it publishes. Those are three, and each
-needs the answer to the one before. To claim before the last publish, or to apply the increments of others, would need new words in the servers' memory.
-
-**Tests.** The script `slow-link-waits`, which is expected to fail. `TheHomeDiesOnASlowLink` holds six writers to 5 s.
-
-Seed 83009617 at `4c95e1e7` looks like the two seeds. With no fault, a log of 8 KiB and a slow keeper, an update ended 10.09 s after it was first offered. It had waited through a move and two rehashes, and for the log. It was not traced further.
