@@ -9,6 +9,8 @@ ASAN_FOLDERS=(
   archive backup checker client config etcd format gateway keeper library memd memserver metrics net remote
 )
 TSAN_FOLDERS=(etcd gateway library memd memserver net)
+# Those that start no cluster.
+UNIT_FOLDERS=(checker client config format keeper memd memserver metrics model net remote)
 
 LOGS=$PWD/build/logs
 
@@ -194,6 +196,27 @@ run_test() {
     step tidy tidy release .
     step tidy-sim tidy sim "^$PWD/(testing|tests)/sim/" testing/sim/TESSERA_{PROBE,MUTANT}.inc
   fi
+  end_steps
+}
+
+check_units() {
+  build release "${UNIT_FOLDERS[@]/%/_test}"
+  rm -rf build/units && mkdir build/units
+  printf 'subdirs(../release/tests/%s)\n' "${UNIT_FOLDERS[@]}" >build/units/CTestTestfile.cmake
+  check build/units
+}
+
+run_quick() {
+  local changed
+  # A pattern for run-clang-tidy, which skips the files that its build does not have.
+  changed=$(git diff --name-only --merge-base "${BASE:-main}" && git ls-files --others --exclude-standard)
+  changed="(${changed//$'\n'/|})$"
+  begin_steps
+  step lint lint_sources
+  step sim in_spare_time build_and_check sim
+  step units check_units
+  step tidy tidy release "^$PWD/$changed"
+  step tidy-sim tidy sim "^$PWD/(?=(testing|tests)/sim/)$changed" testing/sim/TESSERA_{PROBE,MUTANT}.inc
   end_steps
 }
 
