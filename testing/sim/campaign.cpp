@@ -24,6 +24,8 @@ constexpr size_t kMaxProbes = 256;
 // ended by the limits of its own waits.
 constexpr itimerval kHung{.it_value = {.tv_sec = __has_feature(address_sanitizer) ? 600 : 30}};
 
+void note_progress() { setitimer(ITIMER_VIRTUAL, &kHung, nullptr); }
+
 // What the children share with their parent.
 struct Board {
   struct Job {
@@ -64,8 +66,12 @@ int work(const Campaign& campaign, Board& board, Board::Job& job) {
     if (job.seed > campaign.last_seed) break;
     reached = {};
     try {
-      job.totals.add(run_seed(job.seed, campaign.profile, campaign.detail,
-                              [] { setitimer(ITIMER_VIRTUAL, &kHung, nullptr); }));
+      if (campaign.play) {
+        note_progress();
+        campaign.play(job.seed);
+      } else {
+        job.totals.add(run_seed(job.seed, campaign.profile, campaign.detail, note_progress));
+      }
     } catch (const Violation& violation) {
       Bytes(violation.what()).copy(job.why.data(), job.why.size() - 1);
       job.harm = violation.harm;

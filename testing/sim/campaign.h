@@ -20,6 +20,7 @@ struct Campaign {
   uint32_t jobs = 1;
   uint32_t most_failures = 1;  // It starts no more seeds after this many.
   std::function<void(const FailedSeed&)> on_failure;
+  std::function<void(uint64_t seed)> play;  // Takes the place of the run that a seed would draw.
 };
 
 struct Findings {

@@ -1,4 +1,5 @@
 # Probes and mutants exist only in the simulator's own build.
 if(TESSERA_SIMULATION)
-  tessera_tests(sim tessera_sim)
+  find_package(CLI11 REQUIRED)
+  tessera_tests(sim tessera_sim CLI11::CLI11)
 endif()

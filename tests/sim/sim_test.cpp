@@ -4,16 +4,12 @@
 #include <set>
 
 #include "base/check.h"
+#include "odds.h"
 #include "sim/campaign.h"
 #include "sim/probes.h"
 #include "stories.h"
 
 namespace tessera::sim {
-namespace {
-
-constexpr bool kSanitized = __has_feature(address_sanitizer);
-constexpr uint64_t kSeedsPerPart = kSanitized ? 3 : 40;
-constexpr uint64_t kStorySeeds = kSanitized ? 2 : 10;
 
 std::vector<Story> stories() {
   std::vector<Story> all = write_stories();
@@ -64,6 +60,12 @@ std::vector<Story> stories() {
   std::ranges::move(membership_stories(), std::back_inserter(all));
   return all;
 }
+
+namespace {
+
+constexpr bool kSanitized = __has_feature(address_sanitizer);
+constexpr uint64_t kSeedsPerPart = kSanitized ? 3 : 40;
+constexpr uint64_t kStorySeeds = kSanitized ? 2 : 10;
 
 // Why the store failed the story, if it did.
 std::optional<Violation> play(const Story& story, uint64_t seed, std::string_view mutant = "") {
