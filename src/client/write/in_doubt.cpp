@@ -128,9 +128,7 @@ void Write::after_newest(Fetch fetch) {
 Task<std::optional<bool>> Write::keeps_number() {
   if (logged_->index_epoch > logged_->epoch) co_return false;
   if (route().replayed_epoch <= logged_->epoch) co_return true;
-  // The chunk was open on the heir at the fence, and nothing is folded between a fence and its replay.
-  const auto& endings = shard().view().endings;
-  if (logged_->met_fence && !endings.empty() && endings.back().epoch == logged_->epoch) {
+  if (logged_->number_outlasted_the_fence(shard().view())) {
     TESSERA_PROBE("record met the fence");
     co_return true;
   }

@@ -1,5 +1,7 @@
 #include "client/write/logged.h"
 
+#include "base/check.h"
+
 namespace tessera {
 
 void Logged::add(const Route& route, const Record& record) {
@@ -27,11 +29,28 @@ CopySet Logged::cut_at_ending(const View& view) const {
   return ending == view.endings.end() ? 0 : ending->cut_on;
 }
 
-// Whether no replay can have found the record. A home that was dropped uncut has passed its log to nobody,
-// whereas a standby may have done so in a hand-over that was never committed.
+// Every try at a failover has its own epoch. One that is interrupted may have passed records between any two
+// logs, or dropped a log, and the view does not say so. So only the first try lets the ending tell which log
+// was replayed.
+bool Logged::ended_at_first_try(const View& view) const {
+  const bool next_was_active = std::ranges::count(view.endings, epoch + 1, &Ending::epoch) != 0;
+  return cut_at_ending(view) != 0 && (view.epoch == epoch + 1 || next_was_active);
+}
+
+// Whether no replay can have found the record. A home that the first try dropped uncut has passed its log to
+// nobody.
 bool Logged::missed_every_log(const View& view) const {
+  if (may_hold != kHomeCopy) return may_hold == 0;
   const CopySet cut_on = cut_at_ending(view);
-  return may_hold == 0 || (may_hold == kHomeCopy && cut_on != 0 && (cut_on & kHomeCopy) == 0);
+  return cut_on != 0 && (cut_on & kHomeCopy) == 0 &&
+         (ended_at_first_try(view) || TESSERA_MUTANT(uncut_home_gave_nothing));
+}
+
+// The chunk was open on every standby at the fence, and nothing is folded between a fence and its replay. So
+// the heir had the record, or else the home stayed and kept its claims.
+bool Logged::number_outlasted_the_fence(const View& view) const {
+  return met_fence && !view.endings.empty() && view.endings.back().epoch == epoch &&
+         (ended_at_first_try(view) || TESSERA_MUTANT(fence_vouches_for_every_try));
 }
 
 bool Logged::is_in_doubt(const Route& route, const View& view) const {

@@ -31,9 +31,12 @@ struct Logged : LoggedAt {
   // Whether `newest`, which is above the version that they are built on, was certainly published after the
   // write began.
   bool began_before(const Record& newest, const View& view) const;
+  // Whether the view alone shows that no replay has freed the last one's number.
+  bool number_outlasted_the_fence(const View& view) const;
 
  private:
   CopySet cut_at_ending(const View& view) const;
+  bool ended_at_first_try(const View& view) const;
   bool missed_every_log(const View& view) const;
 };
 

@@ -1,4 +1,5 @@
 #include "sim/stories.h"
+#include "sim/watching.h"
 
 namespace tessera::sim {
 namespace {
@@ -221,6 +222,80 @@ void a_puts_number_goes_to_a_rival(Stage& stage) {
   stage.finish(put);
 }
 
+// Only the home takes Ann's record. A change of the view gives it to the standbys and is interrupted by the
+// home's death, so the view says that the home was dropped uncut.
+void a_dying_home_passes_on_a_put(Stage& stage, const std::function<void()>& begin_a_change) {
+  ClientProcess& ann = stage.client("session", 30s);
+  ServerProcess& home = stage.home();
+  for (const ServerProcess& server : stage.servers) {
+    if (&server != &home) stage.hold(ann, server);
+  }
+  const auto put = stage.start(ann, {.op = TESSERA_PUT, .key = "session", .value = "ann", .timeout = 30s});
+  stage.world.run_for(20ms);
+  ann.machine.pause();
+  begin_a_change();
+  stage.until_probe("log given");
+  stage.replace_keeper();
+  home.kill();
+  home.start();
+  stage.until_failover();
+  ClientProcess& bo = stage.client();
+  expect(stage.get(bo, "session").value == "ann", "the story's put is applied by the replay");
+  stage.remove(bo, "session");
+  for (const ServerProcess& server : stage.servers) stage.release(ann, server);
+  stage.world.run_for(20ms);
+  ann.machine.resume();
+  stage.finish(put);
+  stage.expect_value("session", "");
+}
+
+void a_home_passes_on_a_put_after_a_lapse(Stage& stage) {
+  a_dying_home_passes_on_a_put(stage, [&] {
+    stage.keeper().kill();
+    stage.world.run_for(3s);
+    stage.add_keeper();
+  });
+}
+
+void a_home_passes_on_a_put_in_a_planned_move(Stage& stage) {
+  stage.begin_to_drain_the_home();
+  a_dying_home_passes_on_a_put(stage, [] {});
+}
+
+// Ann's append meets the fence on the standby, and never reaches the home. The second try does without that
+// standby's log, and the third without the home's claims. So her number goes to Bo.
+void a_put_meets_a_fence_whose_failover_starts_again(Stage& stage) {
+  ClientProcess& bo = stage.client("session");
+  add_a_watching_client(stage);
+  ClientProcess& ann = stage.client("ann", 30s);
+  ServerProcess& home = stage.home();
+  ServerProcess& standby = stage.standby();
+  stage.hold(ann, standby);
+  const auto put = stage.start(ann, {.op = TESSERA_PUT, .key = "session", .value = "ann", .timeout = 30s});
+  stage.await("she has claimed", [&] {
+    return std::ranges::any_of(stage.image().slots(stage.view().copies.front()), &Slot::claims);
+  });
+  stage.hold(ann, home);
+  stage.world.run_for(20ms);
+  ann.machine.pause();
+  stage.keeper().kill();
+  stage.world.run_for(3s);
+  stage.add_keeper();
+  stage.until_probe("fenced");
+  stage.hold(stage.keeper(), standby);
+  stage.release(ann, standby);
+  stage.until_probe("heir committed");
+  home.kill();
+  home.start();
+  stage.release(stage.keeper(), standby);
+  stage.until_failover();
+  expect(stage.get(bo, "session").value != "ann", "the story's put is missed by the replay");
+  stage.put(bo, "session", "bo");
+  stage.put(bo, "session", "bo again");
+  ann.machine.resume();
+  stage.finish(put);
+}
+
 void an_abandoned_put_is_followed_by_a_get(Stage& stage) {
   ClientProcess& ann = stage.client("ann");
   stage.put(ann, "gold", "100");
@@ -258,6 +333,15 @@ std::vector<Story> doubt_stories() {
        a_puts_number_goes_to_a_rival,
        {.fold_age_ms = 10},
        {"folded_frame_counts"}},
+      {"AHomePassesOnAPutAfterALapse", a_home_passes_on_a_put_after_a_lapse, {}, {"uncut_home_gave_nothing"}},
+      {"AHomePassesOnAPutInAPlannedMove",
+       a_home_passes_on_a_put_in_a_planned_move,
+       {},
+       {"uncut_home_gave_nothing"}},
+      {"APutMeetsAFenceWhoseFailoverStartsAgain",
+       a_put_meets_a_fence_whose_failover_starts_again,
+       {},
+       {"fence_vouches_for_every_try"}},
       {"APutInDoubtIsFollowedByALostAppend", a_put_in_doubt_is_followed_by_a_lost_append, {}},
       {"AMoveWaitsBehindAPutInDoubt", a_move_waits_behind_a_put_in_doubt, {}},
       {"AnOwnersPutIsReadAndReplaced", an_owners_put_is_read_and_replaced, {}},
