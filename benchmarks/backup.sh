@@ -26,7 +26,7 @@ for load in ${LOADS:-100:8000000 1200:2000000 4194304:500}; do
   IFS=: read -r bytes writes <<<"$load"
   echo "values of $bytes bytes"
   up
-  coproc "$tessera" gateway --port 0 --unordered --timeout-ms 30000
+  coproc "$tessera" gateway --no-password --port 0 --unordered --timeout-ms 30000
   gateway=$COPROC_PID
   read -r listening <&"${COPROC[0]}"
   redis-benchmark -h 127.0.0.1 -p "${listening##*:}" -t set -d "$bytes" -n "$writes" -r 2000000000 -c 8 \

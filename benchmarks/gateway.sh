@@ -36,7 +36,7 @@ wait_for() {
 
 start_gateway() {
   local log=$dir/gateway-${#ports[@]}.log
-  "$tessera" gateway --port 0 "$@" >"$log" 2>&1 &
+  "$tessera" gateway --no-password --port 0 "$@" >"$log" 2>&1 &
   pids+=($!)
   wait_for 'listening on' "$log"
   ports+=("$(sed -n 's/^listening on .*://p' "$log")")

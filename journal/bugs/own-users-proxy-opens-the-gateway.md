@@ -1,9 +1,11 @@
 # `own-users-proxy-opens-the-gateway`
 
-**It is open.** It is what remains of [root-proxy-opens-the-gateway](root-proxy-opens-the-gateway.md), and a review found it.
+It is what remained of [root-proxy-opens-the-gateway](root-proxy-opens-the-gateway.md), and a review found it.
 
-**How it shows.** A gateway without a password serves whoever reaches it through a proxy that its own user runs.
+**How it showed.** A gateway without a password served whoever reached it through a proxy that its own user ran.
 
-**Why no check can mend it.** The gateway can learn the user and the process at the other end of a connection. A proxy and an application of the same user differ in neither, and send the same bytes. The only remedy is to have no mode without a password, which would break every program that follows the manual's first example. The gateway is not open until its user has started such a proxy.
+**Why no check can mend it.** The gateway can learn the user and the process at the other end of a connection. A proxy and an application of the same user differ in neither, and send the same bytes.
 
-**Test.** The script, which is expected to fail.
+**Fix.** A gateway no longer starts without a password, unless it is told `--no-password`. See [the decision](../gateway-password-and-flush.md).
+
+**Test.** The script, which used to go through a proxy and now checks the start, and `GatewayFlags`.

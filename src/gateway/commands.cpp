@@ -28,12 +28,13 @@ struct Flags {
   std::string bind = "127.0.0.1";
   uint16_t port = 6379;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
-  // A password keeps strangers out, and `metrics` lets Prometheus in. They are off because they need the
-  // operator's own file and address. Set both for a gateway that other machines reach. See
-  // journal/switches.md.
   std::string password_file;
-  std::string metrics;
+  // Saves a developer the password. It is off because a proxy of the same user then lets strangers in. Turn it
+  // on where none runs. See journal/gateway-password-and-flush.md.
   bool no_password = false;
+  // Lets Prometheus in. It is off because it needs the operator's own address. Set it for a gateway that other
+  // machines reach. See journal/switches.md.
+  std::string metrics;
 };
 
 // Only numeric addresses are taken, so that what was checked is what is bound.
@@ -50,13 +51,14 @@ Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
   settings.address = net::Address{flags.bind, flags.port}.text();
   if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
-  if (settings.password.empty() && !flags.no_password) {
-    throw std::runtime_error(
-        "pass --password-file, or --no-password to serve whoever connects through this user's programs");
-  }
   if (!is_loopback(flags.bind) && settings.password.empty()) {
     throw std::runtime_error("listening on " + flags.bind +
                              " needs --password-file, because it is not loopback");
+  }
+  if (settings.password.empty() && !flags.no_password) {
+    throw std::runtime_error(
+        "a gateway needs --password-file, or else --no-password, with which it serves every program of this "
+        "user, and so whoever reaches a proxy among them");
   }
   if (settings.password.empty() && !can_find_peers()) {
     throw std::runtime_error(
@@ -143,6 +145,8 @@ void add_commands(CLI::App& app) {
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
   command.add_flag("--no-password", flags->no_password, "Serve this user's programs on loopback, proxies too")
       ->excludes("--password-file");
+  command.add_flag("--allow-flush", flags->settings.allow_flush,
+                   "Let FLUSHALL and FLUSHDB delete every key of the cluster");
   command.add_option("--metrics", flags->metrics, "HOST:PORT on which to serve /metrics and /health");
   command.add_option("--threads", flags->threads, "At most one for each 64 MiB of --buffer-memory")
       ->check(CLI::Range(1, 64));

@@ -30,7 +30,7 @@ class Abandoned : public testing::Test {
     EXPECT_EQ(later("GET " + key), bulk("100"));
   }
 
-  const InProcess gateway{{.timeout_ms = 60'000}};
+  const InProcess gateway{{.timeout_ms = 60'000, .allow_flush = true}};
 };
 
 TEST_F(Abandoned, AnMsetThatIsWeighingItsKeysUndoesNoLaterWrite) {
@@ -106,7 +106,7 @@ TEST_F(Abandoned, AFlushRemovesWhatAnEarlierWriteStores) {
 }
 
 TEST(Flush, WaitsForAnEarlierOneNoLongerThanTheTimeout) {
-  const InProcess gateway({.timeout_ms = 100});
+  const InProcess gateway({.timeout_ms = 100, .allow_flush = true});
   std::array clients{gateway.connect(), gateway.connect()};
   auto& [first, second] = clients;
   second("SET freeze:a 1");

@@ -409,12 +409,13 @@ TEST_F(GatewayOnCluster, TellsSystemdThatItIsReadyAndStopsInOrder) {
   unit.signal(SIGTERM);
   EXPECT_EQ(unit.wait().code, 0);
 
-  const Ran taken = cluster.tessera({"gateway", "--port", port()});
+  const Ran taken = cluster.tessera({"gateway", "--no-password", "--port", port()});
   EXPECT_EQ(taken.code, 2) << taken;
+  EXPECT_THAT(taken.err, HasSubstr("in use"));
 }
 
 // There is no cluster here, so nothing would listen even if a check were missing.
-TEST(GatewayFlags, AWiderAddressNeedsAPassword) {
+TEST(GatewayFlags, OnlyLoopbackMayGoWithoutAPasswordAndOnlyIfAskedTo) {
   const support::TempDir dir;
   support::write_file(dir.path() / "blank", "\n");
   const Arguments gateway = {support::program("tessera"), "gateway", "--config", dir.path() / "none.toml",
@@ -424,7 +425,10 @@ TEST(GatewayFlags, AWiderAddressNeedsAPassword) {
       {{"::"}, "needs --password-file"},
       {{"localhost"}, "IPv4 or IPv6"},
       {{"0.0.0.0", "--password-file", dir.path() / "blank"}, "is empty"},
-      {{"::1"}, "none.toml"}};
+      {{"0.0.0.0", "--no-password"}, "needs --password-file"},
+      {{"::1"}, "needs --password-file, or else --no-password"},
+      {{"::1", "--no-password", "--password-file", dir.path() / "blank"}, "excludes"},
+      {{"::1", "--no-password"}, "none.toml"}};
   for (const auto& [flags, complaint] : cases) {
     const Ran ran = support::run(gateway + flags);
     EXPECT_EQ(ran.code, 2) << ran;

@@ -13,9 +13,28 @@ constexpr const char* kQueued = "+QUEUED\r\n";
 
 class Commands : public testing::Test {
  protected:
-  InProcess gateway;
+  InProcess gateway{{.allow_flush = true}};
   RawClient redis = gateway.connect();
 };
+
+TEST(DefaultGateway, RefusesAFlushByEveryRoute) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis("SET inventory sword");
+  for (const std::string flush : {"FLUSHALL", "FLUSHDB"}) {
+    for (const std::string mode : {"", " SYNC", " ASYNC"})
+      EXPECT_THAT(redis(flush + mode), AllOf(is_error("ERR"), HasSubstr("--allow-flush")));
+    EXPECT_THAT(redis("ONCE id " + flush), is_error("ERR"));
+    EXPECT_THAT(redis.call({"EVAL", "redis.pcall(ARGV[1]) return 1", "1", "inventory", flush}),
+                is_error("ERR"));
+    for (const std::string exec : {"EXEC", "ONCE id EXEC"}) {
+      redis("MULTI");
+      EXPECT_THAT(redis(flush), is_error("ERR"));
+      EXPECT_THAT(redis(exec), is_error("EXECABORT"));
+    }
+  }
+  EXPECT_EQ(redis("GET inventory"), bulk("sword"));
+}
 
 TEST_F(Commands, SetHonoursItsGuards) {
   EXPECT_EQ(redis("SET k a XX"), kNull);

@@ -55,7 +55,7 @@ TEST(Closing, TheWritesOfAClientThatHasQuitAreNotTakenForResends) {
 }
 
 TEST(Closing, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
-  const InProcess gateway({.timeout_ms = 150});
+  const InProcess gateway({.timeout_ms = 150, .allow_flush = true});
   RawClient redis = gateway.connect();
   for (int i = 0; i < 10; ++i) redis("SET slow:" + std::to_string(i) + " v");
   redis.send_and_close_own_side("FLUSHALL\r\nDBSIZE\r\n");
@@ -82,7 +82,7 @@ class Stopping : public testing::Test {
   }
 
   const InProcess other;  // It has the same keys.
-  std::unique_ptr<InProcess> gateway = std::make_unique<InProcess>();
+  std::unique_ptr<InProcess> gateway = std::make_unique<InProcess>(Settings{.allow_flush = true});
   std::future<void> stopped;
   RawClient redis = gateway->connect();
 };

@@ -242,6 +242,8 @@ Task<> erase_all(Session& session, Reply& reply) {
 }
 
 Task<> flush(Args args, Session& session, Reply& reply) {
+  if (!session.shared.settings.allow_flush)
+    throw Refusal("ERR a flush deletes every key of the cluster, so it needs a gateway with --allow-flush");
   if (args.size() > 1 || (args.size() == 1 && !is(args[0], "sync") && !is(args[0], "async"))) {
     throw Refusal(kSyntaxError);
   }

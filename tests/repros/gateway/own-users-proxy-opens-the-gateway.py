@@ -1,25 +1,23 @@
 #!/usr/bin/env python3
-# Marks: open root
-"""A gateway without a password serves no stranger, even through a proxy that its own user runs.
+# Marks: test
+"""A gateway that has not been told --no-password serves no stranger, even through a proxy that its own user runs.
 
-The gateway sees only who owns the proxy's socket. In the control the stranger connects directly.
+The gateway sees only who owns the proxy's socket, so every connection of that user may be a stranger's. In the
+control the gateway has a password.
 """
 
-import os
-import socket
+import sys
 
-from lib.harness import CONTROL, Cluster, isolate, verdict
+from lib.harness import CONTROL, Cluster, Refused, Resp, isolate, until, verdict
 
 isolate()
-with Cluster(memory="256MiB") as cluster, socket.create_server(("127.0.0.1", 0)) as proxy:
-    gateway = ("127.0.0.1", cluster.gateway())
-    os.seteuid(65534)
-    stranger = socket.create_connection(gateway if CONTROL else proxy.getsockname())
-    os.seteuid(0)
-    stranger.sendall(b"PING\r\n")
-    if not CONTROL:
-        near, far = proxy.accept()[0], socket.create_connection(gateway)
-        far.sendall(near.recv(100))
-        near.sendall(far.recv(100))
-    reply = stranger.recv(100)
-verdict(reply.startswith(b"-DENIED"), f"the user nobody is told {reply!r}")
+with Cluster(memory="256MiB") as cluster:
+    password = ("--password-file", cluster.dir / "secret") if CONTROL else ()
+    gateway = cluster.spawn(cluster.tessera, "gateway", "--port", 6379, *password)
+    until(lambda: gateway.poll() is not None or Resp(6379), 20, "the gateway listens, or refuses to start")
+    if gateway.poll() is not None:
+        if CONTROL:
+            sys.exit("the gateway does not start with a password")
+        verdict(gateway.returncode == 2, f"the gateway refuses to start, and exits with {gateway.returncode}")
+    reply = Resp(6379)("PING")
+verdict(isinstance(reply, Refused), f"a connection with no password is told {reply!r}")

@@ -28,7 +28,8 @@ class Upgraded(Cluster):
     installed = OLD
 
     def command(self, *words, **flags):
-        return [str(self.installed / "tessera"), *super().command(*words, **flags)[1:]]
+        self.tessera = str(self.installed / "tessera")
+        return super().command(*words, **flags)
 
 
 with Upgraded(memory="256MiB") as cluster:
