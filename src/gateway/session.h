@@ -15,6 +15,10 @@ struct Session {
   Session(Backend& backend, Interpreter& of_thread, Guard& own_guard, Shared& all, uint64_t number)
       : shared(all), channel(backend, all, number), interpreter(of_thread), guard(own_guard), id(number) {}
 
+  // The time that commands go by. It stands still during a batch. The client's may lag by a millisecond, which
+  // must not show as a longer life than a key was given.
+  int64_t now_ms() { return batch_time_ms ? *batch_time_ms : channel.time_ms() + 1; }
+
   Shared& shared;
   Channel channel;
   Interpreter& interpreter;
@@ -27,6 +31,7 @@ struct Session {
   std::string name;
   Multi multi;
   std::optional<UnsettledKeys::Key> job_key;  // The one that the job in flight may write.
+  std::optional<int64_t> batch_time_ms;       // Of the batch whose commands are running.
   SessionScripts scripts{shared.scripts};
   Sending starting;             // The command that is being started, or was last.
   std::string request_id;       // Of that command, if it came with ONCE.

@@ -145,6 +145,29 @@ TEST_F(Scripts, KeepTheirPlaceInAPipelineAndInATransaction) {
   EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
 }
 
+TEST_F(Scripts, TimeStandsStill) {
+  redis("SET a 0 PX 3600000");
+  const std::string expiry = redis("PEXPIRETIME a");
+  const std::string now =
+      "local function now() local t = redis.call('time') return t[1] * 1000 + t[2] / 1000 end "
+      "local function wait() local from = os.clock() repeat until os.clock() > from + 0.01 end ";
+  for (const std::string keep : {"'set', 'a', 1, 'px', life", "'psetex', 'a', life, 1", "'pexpire', 'a', life",
+                                 "'getex', 'a', 'px', life", "'pexpireat', 'a', now() + life"}) {
+    const std::string source = "local life = redis.call('pttl', 'a') wait() redis.call(" + keep + ") return 1";
+    EXPECT_EQ(eval(now + source), integer(1)) << keep;
+    EXPECT_EQ(redis("PEXPIRETIME a"), expiry) << keep;
+  }
+  EXPECT_EQ(redis.call({"EVAL_RO", now + "wait() return now() + redis.call('pttl', 'a')", "1", "a"}), expiry);
+  EXPECT_EQ(redis.call({"EVAL", now + "local from = now() wait() return now() - from", "0"}), integer(0));
+
+  for (const std::string line : {"MULTI", "PSETEX a 5000 1"}) redis(line);
+  eval(now + "wait()");
+  redis("PTTL a");
+  EXPECT_EQ(redis("EXEC"), std::string("*3\r\n") + kOk + kNull + integer(5000));
+  const std::string after = redis("TIME");
+  EXPECT_TRUE(support::eventually([&] { return redis("TIME") != after; }));
+}
+
 // The words of a call are freed when it returns.
 TEST_F(Scripts, AValueOutlastsTheCallThatSetIt) {
   EXPECT_EQ(

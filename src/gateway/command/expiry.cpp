@@ -77,8 +77,7 @@ void time_to_live(Args /*args*/, Cell& cell, Reply& reply) {
     reply.integer(cell.present() ? -1 : -2);
     return;
   }
-  // The cluster's time may lag by a millisecond, which must not show as a longer life than the key was given.
-  const uint64_t ms = std::max<int64_t>(0, cell.expires_at_ms() - (relative(Form) ? cell.now_ms() + 1 : 0));
+  const uint64_t ms = std::max<int64_t>(0, cell.expires_at_ms() - (relative(Form) ? cell.now_ms() : 0));
   reply.integer(static_cast<int64_t>((ms + unit_ms(Form) / 2) / unit_ms(Form)));
 }
 

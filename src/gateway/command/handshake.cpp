@@ -209,7 +209,7 @@ void function(Args args, Session& /*session*/, Reply& reply) {
 }
 
 void time(Args /*args*/, Session& session, Reply& reply) {
-  const std::chrono::milliseconds now(session.channel.time_ms());
+  const std::chrono::milliseconds now(session.now_ms());
   reply.array(2);
   reply.bulk(std::to_string(now / 1s));
   reply.bulk(std::to_string(now % 1s / 1us));

@@ -94,6 +94,7 @@ tessera_action Batch::update(void* self, tessera_item* item) { return static_cas
 tessera_action Batch::run(tessera_item& item) {
   const auto give_up = [&](uint32_t status, const Overrun& overrun) {
     gave_up_ = status;
+    session_->batch_time_ms.reset();
     release_cell();
     drop_replies();
     Reply reply(replies_, session_->protocol);
@@ -125,6 +126,7 @@ tessera_action Batch::run(tessera_item& item) {
 
 void Batch::run_commands(const tessera_item& item) {
   cell_.load(item);
+  session_->batch_time_ms = cell_.now_ms();
   cell_charge_ = Charge(session_->memory);
   // The client counts a get's value itself. An update keeps its value, and writes it once more.
   const size_t loaded_bytes = op_ == TESSERA_GET ? 0 : 2 * item.value.size;
@@ -140,6 +142,7 @@ void Batch::run_commands(const tessera_item& item) {
     if (!cell_charge_.ask(loaded_bytes + cell_.held_bytes())) throw Shortage();
     check_whole(reply);
   }
+  session_->batch_time_ms.reset();
 }
 
 void Batch::release_cell() {
@@ -186,7 +189,7 @@ void Batch::finish(const tessera_result& result) {
     tessera_item item{.present = result.status == TESSERA_OK ? 1 : 0,
                       .value = result.value,
                       .expires_at_ms = result.expires_at_ms,
-                      .latest_ms = session_->channel.time_ms()};
+                      .latest_ms = session_->now_ms()};
     run(item);
   } else if (repeated_) {
     // The commands may have run on some value, but nobody knows whether that run is the one that was stored.
