@@ -46,6 +46,38 @@ TEST_F(ScriptsAgainstRedis, Replies) {
   }
 }
 
+// A name that was missing here would raise an error that a script can catch.
+TEST_F(ScriptsAgainstRedis, HaveEveryGlobalAndEveryMemberOfALibrary) {
+  const std::string list =
+      "local all = {} for name, value in pairs(_G) do all[#all + 1] = name .. ':' .. type(value)\n"
+      "  for member, each in pairs(type(value) == 'table' and name ~= '_G' and value or {}) do\n"
+      "    all[#all + 1] = name .. '.' .. member .. ':' .. type(each) end\n"
+      "end\n";
+  const std::string names = theirs.call({"EVAL", list + "return table.concat(all, ' ')", "0"});
+  ASSERT_THAT(names, testing::HasSubstr("cjson.encode:function"));
+  const std::string missing =
+      "local have, missing = {}, {} for _, name in ipairs(all) do have[name] = true end\n"
+      "for name in ARGV[1]:gmatch('%S+:%a+') do if not have[name] then missing[#missing + 1] = name end end\n"
+      "return missing";
+  EXPECT_EQ(ours.call({"EVAL", list + missing, "0", names}), "*0\r\n");
+}
+
+// Redis keeps the settings for later scripts, so each script here makes all that it depends on.
+TEST_F(ScriptsAgainstRedis, Settings) {
+  for (const std::string sparse : {"nil", "true", "'off', 3, 4", "'on', 1, 0", "false, 0, 0", "true, nil, 40",
+                                   "'null'", "true, -1", "true, 2, 10, 1"}) {
+    compare("cjson.encode_sparse_array(false, 2, 10)\n"
+            "local all = {cjson.encode{pcall(cjson.encode_sparse_array, " + sparse + ")}}\n"
+            "for _, items in ipairs{{[7] = 'axe'}, {[30] = 'bow', [2] = 'cap'}, {1, nil, 3}, {[11] = 1}} do\n"
+            "  all[#all + 1] = {pcall(cjson.encode, items)}\n"
+            "end return all");
+  }
+  for (const std::string digits : {"nil", "3", "1", "14", "15", "0"})
+    compare("return {{pcall(cjson.encode_number_precision, " + digits + ")}, cjson.encode{1234.5678, 1/3}}");
+  for (const std::string flags : {"redis.REPL_NONE", "redis.REPL_AOF", "redis.REPL_ALL", "4", "1, 2"})
+    compare("return {pcall(redis.set_repl, " + flags + ") and 1 or 0, redis.breakpoint(), redis.debug(1)}");
+}
+
 // The stack grows and shrinks in the middle of a `..`.
 TEST_F(ScriptsAgainstRedis, JoinedStrings) {
   for (size_t fields = 1; fields < 40; ++fields) {
@@ -109,7 +141,7 @@ TEST(ScriptsUnderValgrind, TouchOnlyTheirOwnMemory) {
   const support::Ran ran =
       support::run({"valgrind", "-q", "--error-exitcode=9", stripped, "--gtest_filter=ScriptsAgainst*"});
   EXPECT_EQ(ran.code, 0) << ran;
-  EXPECT_THAT(ran.out, testing::HasSubstr("[  PASSED  ] 5 tests"));
+  EXPECT_THAT(ran.out, testing::HasSubstr("[  PASSED  ] 7 tests"));
 }
 #endif
 

@@ -95,7 +95,7 @@ TEST_F(Scripts, ReachNothingOfTheMachineOrOfOtherScripts) {
                                    "redis.call('script', 'flush')",
                                    "os.exit()",
                                    "return io",
-                                   "return load",
+                                   "load(function() end)",
                                    "return dofile",
                                    "return require",
                                    "return debug",
@@ -234,7 +234,11 @@ TEST_F(Scripts, NoneCatchesALimitOrWhatOnlyTheGatewayRefuses) {
         "local t = {string.rep('x', 1e5)}; for i = 1, 12 do t = {t, t} end; cmsgpack.pack(t)",
         "loadstring(string.rep(string.rep('f = function(a) end ', 1e3), 250))",
         "redis.pcall('set', 'a', string.rep('x', 5e6))", "redis.pcall('setrange', 'a', 5e6, 'x')",
-        "redis.pcall('hset', 'a', 'b', 1)", "redis.pcall('keys', '*')", "struct.pack('b', 1)"}) {
+        "redis.pcall('hset', 'a', 'b', 1)", "redis.pcall('keys', '*')", "struct.pack('b', 1)",
+        "rawget(_G, 'struct').size('b')", "coroutine.wrap(pairs)", "collectgarbage()", "cjson.new()",
+        "cjson.decode_invalid_numbers(false)", "cjson.decode_array_with_array_mt(true)", "redis.acl_check_cmd('get', 'a')",
+        "redis.pcall('msetnx', 'a', 1, 'b', 2)", "redis.pcall('get', ('k'):rep(2000))",
+        "redis.pcall('set', 'a', 2, 'ifdne', 'x')", "redis.pcall('delex', 'a', 'ifdeq', 'x')"}) {
     EXPECT_THAT(eval("redis.call('set', 'a', 1); pcall(function() " + action + " end); return 1"),
                 is_error("ERR"))
         << action;

@@ -73,7 +73,7 @@ const Command& resolve(Args words) {
 
 void check_key(Bytes key) {
   if (key.size() > TESSERA_MAX_KEY_BYTES) {
-    throw Refusal("ERR a key may have at most " + std::to_string(TESSERA_MAX_KEY_BYTES) + " bytes");
+    throw Lack("ERR a key may have at most " + std::to_string(TESSERA_MAX_KEY_BYTES) + " bytes");
   }
 }
 

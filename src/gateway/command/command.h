@@ -116,7 +116,7 @@ int64_t integer_argument(Bytes word);
 
 // Runs a command on one of its keys, and replies with its refusal if it throws one.
 void apply(const Command& command, Args args, Cell& cell, Reply& reply);
-// The same for the whole of a command that MULTI or a script may hold. If it has a key, that is the cell's.
+// The same for the whole of a command that MULTI may hold. If it has a key, that is the cell's.
 void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply);
 
 }  // namespace tessera::gateway

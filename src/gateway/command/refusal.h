@@ -13,6 +13,13 @@ class Refusal : public std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+// The refusal of a command that Redis would run. A script cannot catch it, because it would go on as it never
+// does on Redis.
+class Lack : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
 // Ends a command that has passed a limit halfway. Nothing of its batch may be stored.
 class Overrun : public std::runtime_error {
  public:

@@ -22,6 +22,7 @@ bool holds(Guard guard, Bytes operand, const Cell& cell) {
 std::optional<Guard> comparison(Bytes option) {
   if (is(option, "ifeq")) return Guard::kEqual;
   if (is(option, "ifne")) return Guard::kNotEqual;
+  if (is(option, "ifdeq") || is(option, "ifdne")) throw Lack("ERR syntax error: the gateway has no digests");
   return std::nullopt;
 }
 
@@ -137,7 +138,7 @@ void setnx(Args args, Cell& cell, Reply& reply) {
 void msetnx(Args args, Cell& cell, Reply& reply) {
   if (args.size() % 2 != 0) throw wrong_arity("msetnx");
   if (args.size() > 2)
-    throw Refusal("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
+    throw Lack("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
   setnx(args, cell, reply);
 }
 
@@ -198,7 +199,7 @@ void length(Args /*args*/, Cell& cell, Reply& reply) {
 }
 
 void overwrite(Cell& cell, uint64_t offset, Bytes patch) {
-  if (offset + patch.size() > TESSERA_MAX_VALUE_BYTES) throw Refusal(kValueTooLarge);
+  if (offset + patch.size() > TESSERA_MAX_VALUE_BYTES) throw Lack(kValueTooLarge);
   std::string value(std::max(cell.value().size(), offset + patch.size()), '\0');
   cell.value().copy(value.data(), cell.value().size());
   patch.copy(value.data() + offset, patch.size());

@@ -18,6 +18,15 @@ local function seal(contents)
                            [contents_key] = contents})
 end
 
+-- What Redis has and the gateway lacks is a function that ends the script. A script that missed it, or caught
+-- its error, would go on as it never does on Redis.
+local function lacking(library, prefix, names)
+  for name in string.gmatch(names, '%S+') do
+    library[name] = function() stop("the script used '" .. prefix .. name .. "', which the gateway lacks") end
+  end
+  return library
+end
+
 local function single(field)
   return function(...)
     local text = ...
@@ -31,14 +40,28 @@ local function single(field)
     return {[field] = text}
   end
 end
+-- Every write is replicated, whatever a script asks for.
+local function set_repl(...)
+  local flags = tonumber((...)) or 0
+  if select('#', ...) ~= 1 or flags <= -1 or flags >= 4 then
+    error{err = 'ERR redis.set_repl() takes one of the REPL_ flags'}
+  end
+end
 for name, value in pairs{
   error_reply = single('err'), status_reply = single('ok'),
   log = function() end, LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
-  replicate_commands = function() return true end,
+  replicate_commands = function() return true end, set_repl = set_repl,
+  REPL_NONE = 0, REPL_AOF = 1, REPL_SLAVE = 2, REPL_REPLICA = 2, REPL_ALL = 3,
+  debug = function() end, breakpoint = function() return false end,
   REDIS_VERSION = '7.2.4', REDIS_VERSION_NUM = 0x070204,
 } do
   redis[name] = value
 end
+lacking(redis, 'redis.', 'acl_check_cmd')
+lacking(cjson, 'cjson.', 'new decode_invalid_numbers decode_array_with_array_mt')
+cjson._NAME, cjson._VERSION = 'cjson', '2.1.0'
+cmsgpack._NAME, cmsgpack._VERSION = 'cmsgpack', 'lua-cmsgpack 0.4.0'
+cmsgpack._DESCRIPTION, cmsgpack._COPYRIGHT = 'MessagePack for the scripts of Tessera', ''
 
 local globals = {redis = seal(redis), cjson = seal(cjson), cmsgpack = seal(cmsgpack), bit = seal(bit),
                  math = seal(math), string = seal(string), table = seal(table), os = seal{clock = os.clock}}
@@ -50,11 +73,11 @@ for _, name in ipairs{'assert', 'error', 'getmetatable', 'ipairs', 'loadstring',
 end
 getmetatable('').__metatable = seal{__index = globals.string}
 
--- A script that caught the lack of these would go on as it never does on Redis.
-local only_in_redis = {collectgarbage = true, coroutine = true, gcinfo = true, load = true, struct = true}
+lacking(globals, '', 'collectgarbage gcinfo load __redis__err__handler __server__err__handler')
+globals.coroutine = seal(lacking({}, 'coroutine.', 'create resume running status wrap yield'))
+globals.struct = seal(lacking({}, 'struct.', 'pack size unpack'))
 globals._G = seal(globals)
 setmetatable(globals, {__index = function(_, name)
-  if only_in_redis[name] then stop("the script used '" .. name .. "', which the gateway lacks") end
   error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
 end})
 return globals._G

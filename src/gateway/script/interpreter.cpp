@@ -159,12 +159,12 @@ void Interpreter::answer_call(lua_State* state) {
   Reply reply(answer_, protocol_, Sandbox::kMaxBytes, &answer_charge_);
   try {
     run_command(state, reply);
+  } catch (const Lack& lack) {
+    throw Overrun(lack.what());
   } catch (const Refusal& refusal) {
     reply.error(refusal.what());
   }
   check_whole(reply);
-  if (answer_[0] == '-' && Bytes(answer_).substr(1).starts_with(kValueTooLarge))
-    throw Overrun(kValueTooLarge);
 }
 
 void Interpreter::run_command(lua_State* state, Reply& reply) {
@@ -197,7 +197,9 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
   const Args keys = invocation_->keys;
   if (command.on_keys() && (keys.empty() || args[0] != keys[0] || command.stride(args) != args.size()))
     throw Overrun("ERR a script may use only the one key that it is given in KEYS, and nothing was applied");
-  apply_whole(command, args, invocation_->cell, invocation_->session, reply);
+  if (!command.on_keys()) return std::get<Local>(command.run)(args, invocation_->session, reply);
+  if (command.join == Join::kArray) reply.array(1);
+  std::get<OnCell>(command.run)(args, invocation_->cell, reply);
   invocation_->cell.own_value();
 }
 

@@ -49,7 +49,7 @@ class Encoder {
     }
     std::array<char, 32> digits{};
     text_.add({digits.data(),
-               std::to_chars(digits.begin(), digits.end(), number, std::chars_format::general, 14).ptr});
+               std::to_chars(digits.begin(), digits.end(), number, std::chars_format::general, settings_.encode_number_precision).ptr});
   }
 
   void quote(Bytes string) {
@@ -79,7 +79,9 @@ class Encoder {
     enter_table(state_, depth);
     const auto [count, highest] = survey_keys(state_);
     if (count == 0 || !highest) return object(depth);
-    if (*highest > 10 && *highest > 2 * count) fail(-1, "excessively sparse array");
+    const double ratio = settings_.sparse_ratio;
+    if (ratio > 0 && *highest > settings_.sparse_safe && *highest > ratio * count)
+      return settings_.sparse_convert ? object(depth) : fail(-1, "excessively sparse array");
     for (int i = 1; i <= *highest; ++i) {
       text_.add(i == 1 ? '[' : ',');
       lua_rawgeti(state_, -1, i);
