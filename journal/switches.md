@@ -60,7 +60,8 @@ The following gain no speed, and so have no figures.
 | `open_in_background` | Opening never blocks. | A wrong address or secret no longer makes the open fail, so the program must check `open_status()`. |
 | `cluster_id` | A client can use no other cluster. | The id does not exist until the cluster has been created. |
 | `--metrics` of a keeper, a gateway or a backup | Prometheus can scrape it. | It opens a port that asks for no login, and only the operator knows which network may see that. |
-| TLS and passwords for etcd, the gateway and a migration | Strangers can neither read nor use the connection. | They need files that only the operator can supply. |
+| `tessera gateway --no-password` and `--allow-flush` | A developer needs no file, and a test can empty its cluster. | [Either can cost all the data](gateway-password-and-flush.md). |
+| TLS and passwords for etcd and a migration | Strangers can neither read nor use the connection. | They need files that only the operator can supply. |
 | `tessera bench --drop-refused` | The load stays as offered under overload. | A run with it no longer times every operation. |
 | The build options `TESSERA_SIMULATION` and `TESSERA_FUZZ` | The simulator, and the fuzzers. | Neither build is fit to ship. |
 

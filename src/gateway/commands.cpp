@@ -29,11 +29,11 @@ struct Flags {
   uint16_t port = 6379;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
   std::string password_file;
-  // Saves a developer the password. It is off because a proxy of the same user then lets strangers in. Turn it
-  // on where none runs. See journal/gateway-password-and-flush.md.
+  // Saves a developer the password. It is off because a proxy of the same user then lets strangers in. Turn
+  // it on where none runs. See journal/gateway-password-and-flush.md.
   bool no_password = false;
-  // Lets Prometheus in. It is off because it needs the operator's own address. Set it for a gateway that other
-  // machines reach. See journal/switches.md.
+  // Lets Prometheus in. It is off because it needs the operator's own address. Set it for a gateway that
+  // other machines reach. See journal/switches.md.
   std::string metrics;
 };
 
@@ -143,7 +143,8 @@ void add_commands(CLI::App& app) {
   command.add_option("--port", flags->port, "0 picks a free one");
   command.add_option("--bind", flags->bind, "The address to listen on. Any but loopback needs a password");
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
-  command.add_flag("--no-password", flags->no_password, "Serve this user's programs on loopback, proxies too")
+  command
+      .add_flag("--no-password", flags->no_password, "Serve this user's programs on loopback, proxies too")
       ->excludes("--password-file");
   command.add_flag("--allow-flush", flags->settings.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete every key of the cluster");

@@ -15,8 +15,8 @@ struct Session {
   Session(Backend& backend, Interpreter& of_thread, Guard& own_guard, Shared& all, uint64_t number)
       : shared(all), channel(backend, all, number), interpreter(of_thread), guard(own_guard), id(number) {}
 
-  // The time that commands go by. It stands still during a batch. The client's may lag by a millisecond, which
-  // must not show as a longer life than a key was given.
+  // The time that commands go by. It stands still during a batch. The client's may lag by a millisecond,
+  // which must not show as a longer life than a key was given.
   int64_t now_ms() { return batch_time_ms ? *batch_time_ms : channel.time_ms() + 1; }
 
   Shared& shared;

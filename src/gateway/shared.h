@@ -24,8 +24,9 @@ struct Settings {
   // rarely and silently. Turn it on for bulk loads, and for programs that were written for Redis Cluster. See
   // journal/gateway-order.md.
   bool unordered = false;
-  // Lets FLUSHALL and FLUSHDB run. It is off because a framework that clears its cache would delete every other
-  // program's keys too. Turn it on for a cluster of tests or of caches. See journal/gateway-password-and-flush.md.
+  // Lets FLUSHALL and FLUSHDB run. It is off because a framework that clears its cache would delete every
+  // other program's keys too. Turn it on for a cluster of tests or of caches. See
+  // journal/gateway-password-and-flush.md.
   bool allow_flush = false;
 
   // The parts of `buffer_bytes`. The rest is for the program itself, for the clients' connections to the

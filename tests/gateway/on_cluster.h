@@ -34,8 +34,8 @@ class GatewayOnCluster : public testing::Test {
 
   Arguments gateway_command() const {
     support::write_file(cluster.dir() / "password", std::string(kPassword) + "\n");
-    return cluster.command({"gateway", "--port", "0", "--metrics", "127.0.0.1:0", "--threads", "2", "--allow-flush",
-                            "--password-file", cluster.dir() / "password"});
+    return cluster.command({"gateway", "--port", "0", "--metrics", "127.0.0.1:0", "--threads", "2",
+                            "--allow-flush", "--password-file", cluster.dir() / "password"});
   }
 
   std::string port(const std::string& of = "listening") const { return port_of(gateway, of); }

@@ -66,11 +66,14 @@ TEST_F(ScriptsAgainstRedis, HaveEveryGlobalAndEveryMemberOfALibrary) {
 TEST_F(ScriptsAgainstRedis, Settings) {
   for (const std::string sparse : {"nil", "true", "'off', 3, 4", "'on', 1, 0", "false, 0, 0", "true, nil, 40",
                                    "'null'", "true, -1", "true, 2, 10, 1"}) {
-    compare("cjson.encode_sparse_array(false, 2, 10)\n"
-            "local all = {cjson.encode{pcall(cjson.encode_sparse_array, " + sparse + ")}}\n"
-            "for _, items in ipairs{{[7] = 'axe'}, {[30] = 'bow', [2] = 'cap'}, {1, nil, 3}, {[11] = 1}} do\n"
-            "  all[#all + 1] = {pcall(cjson.encode, items)}\n"
-            "end return all");
+    compare(
+        "cjson.encode_sparse_array(false, 2, 10)\n"
+        "local all = {cjson.encode{pcall(cjson.encode_sparse_array, " +
+        sparse +
+        ")}}\n"
+        "for _, items in ipairs{{[7] = 'axe'}, {[30] = 'bow', [2] = 'cap'}, {1, nil, 3}, {[11] = 1}} do\n"
+        "  all[#all + 1] = {pcall(cjson.encode, items)}\n"
+        "end return all");
   }
   for (const std::string digits : {"nil", "3", "1", "14", "15", "0"})
     compare("return {{pcall(cjson.encode_number_precision, " + digits + ")}, cjson.encode{1234.5678, 1/3}}");

@@ -151,9 +151,11 @@ TEST_F(Scripts, TimeStandsStill) {
   const std::string now =
       "local function now() local t = redis.call('time') return t[1] * 1000 + t[2] / 1000 end "
       "local function wait() local from = os.clock() repeat until os.clock() > from + 0.01 end ";
-  for (const std::string keep : {"'set', 'a', 1, 'px', life", "'psetex', 'a', life, 1", "'pexpire', 'a', life",
-                                 "'getex', 'a', 'px', life", "'pexpireat', 'a', now() + life"}) {
-    const std::string source = "local life = redis.call('pttl', 'a') wait() redis.call(" + keep + ") return 1";
+  for (const std::string keep :
+       {"'set', 'a', 1, 'px', life", "'psetex', 'a', life, 1", "'pexpire', 'a', life",
+        "'getex', 'a', 'px', life", "'pexpireat', 'a', now() + life"}) {
+    const std::string source =
+        "local life = redis.call('pttl', 'a') wait() redis.call(" + keep + ") return 1";
     EXPECT_EQ(eval(now + source), integer(1)) << keep;
     EXPECT_EQ(redis("PEXPIRETIME a"), expiry) << keep;
   }
@@ -233,12 +235,22 @@ TEST_F(Scripts, NoneCatchesALimitOrWhatOnlyTheGatewayRefuses) {
         "local t = {string.rep('x', 1e5)}; for i = 1, 12 do t = {t, t} end; cjson.encode(t)",
         "local t = {string.rep('x', 1e5)}; for i = 1, 12 do t = {t, t} end; cmsgpack.pack(t)",
         "loadstring(string.rep(string.rep('f = function(a) end ', 1e3), 250))",
-        "redis.pcall('set', 'a', string.rep('x', 5e6))", "redis.pcall('setrange', 'a', 5e6, 'x')",
-        "redis.pcall('hset', 'a', 'b', 1)", "redis.pcall('keys', '*')", "struct.pack('b', 1)",
-        "rawget(_G, 'struct').size('b')", "coroutine.wrap(pairs)", "collectgarbage()", "cjson.new()",
-        "cjson.decode_invalid_numbers(false)", "cjson.decode_array_with_array_mt(true)", "redis.acl_check_cmd('get', 'a')",
-        "redis.pcall('msetnx', 'a', 1, 'b', 2)", "redis.pcall('get', ('k'):rep(2000))",
-        "redis.pcall('set', 'a', 2, 'ifdne', 'x')", "redis.pcall('delex', 'a', 'ifdeq', 'x')"}) {
+        "redis.pcall('set', 'a', string.rep('x', 5e6))",
+        "redis.pcall('setrange', 'a', 5e6, 'x')",
+        "redis.pcall('hset', 'a', 'b', 1)",
+        "redis.pcall('keys', '*')",
+        "struct.pack('b', 1)",
+        "rawget(_G, 'struct').size('b')",
+        "coroutine.wrap(pairs)",
+        "collectgarbage()",
+        "cjson.new()",
+        "cjson.decode_invalid_numbers(false)",
+        "cjson.decode_array_with_array_mt(true)",
+        "redis.acl_check_cmd('get', 'a')",
+        "redis.pcall('msetnx', 'a', 1, 'b', 2)",
+        "redis.pcall('get', ('k'):rep(2000))",
+        "redis.pcall('set', 'a', 2, 'ifdne', 'x')",
+        "redis.pcall('delex', 'a', 'ifdeq', 'x')"}) {
     EXPECT_THAT(eval("redis.call('set', 'a', 1); pcall(function() " + action + " end); return 1"),
                 is_error("ERR"))
         << action;

@@ -22,7 +22,7 @@ bool holds(Guard guard, Bytes operand, const Cell& cell) {
 std::optional<Guard> comparison(Bytes option) {
   if (is(option, "ifeq")) return Guard::kEqual;
   if (is(option, "ifne")) return Guard::kNotEqual;
-  if (is(option, "ifdeq") || is(option, "ifdne")) throw Lack("ERR syntax error: the gateway has no digests");
+  if (is(option, "ifdeq") || is(option, "ifdne")) throw Lack(kSyntaxError);
   return std::nullopt;
 }
 
@@ -137,8 +137,7 @@ void setnx(Args args, Cell& cell, Reply& reply) {
 
 void msetnx(Args args, Cell& cell, Reply& reply) {
   if (args.size() % 2 != 0) throw wrong_arity("msetnx");
-  if (args.size() > 2)
-    throw Lack("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
+  if (args.size() > 2) throw Lack("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
   setnx(args, cell, reply);
 }
 

@@ -47,16 +47,18 @@ int configure(lua_State* state) {
 void push_json_library(lua_State* state, ScriptSettings& settings) {
   lua_newtable(state);
   using S = ScriptSettings;
-  add_functions(state,
-                {{"encode", encode_json},
-                 {"decode", decode_json},
-                 {"encode_max_depth", configure<number<&S::encode_max_depth, 1>>},
-                 {"decode_max_depth", configure<number<&S::decode_max_depth, 1>>},
-                 {"encode_number_precision", configure<number<&S::encode_number_precision, 1, S::kMaxJsonDigits>>},
-                 {"encode_sparse_array", configure<choice<&S::sparse_convert>, number<&S::sparse_ratio, 0>, number<&S::sparse_safe, 0>>},
-                 {"encode_invalid_numbers", configure<choice<&S::encode_invalid_numbers>>},
-                 {"encode_keep_buffer", configure<choice<&S::encode_keep_buffer>>}},
-                &settings);
+  add_functions(
+      state,
+      {{"encode", encode_json},
+       {"decode", decode_json},
+       {"encode_max_depth", configure<number<&S::encode_max_depth, 1>>},
+       {"decode_max_depth", configure<number<&S::decode_max_depth, 1>>},
+       {"encode_number_precision", configure<number<&S::encode_number_precision, 1, S::kMaxJsonDigits>>},
+       {"encode_sparse_array",
+        configure<choice<&S::sparse_convert>, number<&S::sparse_ratio, 0>, number<&S::sparse_safe, 0>>},
+       {"encode_invalid_numbers", configure<choice<&S::encode_invalid_numbers>>},
+       {"encode_keep_buffer", configure<choice<&S::encode_keep_buffer>>}},
+      &settings);
   lua_pushlightuserdata(state, nullptr);
   lua_setfield(state, -2, "null");
 }

@@ -48,8 +48,9 @@ class Encoder {
       if (std::isnan(number)) return text_.add("nan");
     }
     std::array<char, 32> digits{};
-    text_.add({digits.data(),
-               std::to_chars(digits.begin(), digits.end(), number, std::chars_format::general, settings_.encode_number_precision).ptr});
+    text_.add({digits.data(), std::to_chars(digits.begin(), digits.end(), number, std::chars_format::general,
+                                            settings_.encode_number_precision)
+                                  .ptr});
   }
 
   void quote(Bytes string) {

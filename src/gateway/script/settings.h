@@ -16,8 +16,8 @@ struct ScriptSettings {
   int decode_max_depth = kMaxJsonDepth;
   InvalidNumbers encode_invalid_numbers = InvalidNumbers::kOff;
   int encode_number_precision = kMaxJsonDigits;
-  // An array is too sparse if its highest index is above both `sparse_safe` and `sparse_ratio` times its count,
-  // unless that ratio is 0. It is then an error, or else converted to an object.
+  // An array is too sparse if its highest index is above both `sparse_safe` and `sparse_ratio` times its
+  // count, unless that ratio is 0. It is then an error, or else converted to an object.
   bool sparse_convert = false;
   int sparse_ratio = 2;
   int sparse_safe = 10;

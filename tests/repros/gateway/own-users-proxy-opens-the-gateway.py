@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # Marks: test
-"""A gateway that has not been told --no-password serves no stranger, even through a proxy that its own user runs.
+"""A gateway without --no-password serves no stranger, even through a proxy that its own user runs.
 
-The gateway sees only who owns the proxy's socket, so every connection of that user may be a stranger's. In the
-control the gateway has a password.
+The gateway sees only who owns the proxy's socket, so every connection of that user may be a stranger's. In
+the control the gateway has a password.
 """
 
 import sys
