@@ -9,6 +9,7 @@
 #include "command/options.h"
 #include "config/config.h"
 #include "format/vote_only.h"
+#include "keeper/index/index_sizing.h"
 
 namespace tessera::cli {
 namespace {
@@ -119,6 +120,9 @@ void SpecOptions::add_to(CLI::App& command) {
       .add_option("--most-shards", most_shards_,
                   "Keep room for splits up to so many (default: by the memory, at most 8 times the shards)")
       ->check(CLI::Range(1U, kMaxShards).description(""));
+  command
+      .add_option("--keys", keys_, "Start the indexes with room for so many keys, which speeds up their load")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 42).description(""));
   add_size_option(command, "--log-size", log_bytes_,
                   "Each shard's log, a power of two (default: by the memory)");
   command
@@ -153,6 +157,7 @@ Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) c
     spec.geometry.hash_seed.most_splits =
         static_cast<uint8_t>(std::countr_zero(most_shards_ / spec.shards()));
   }
+  spec.geometry.first_index_slots = slots_for({.spec = spec}, keys_ / spec.shards());
   if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
   tuning_.apply(spec.tuning);
   for (ServerSpec& server : servers) server.rack = rack_named(server.rack);

@@ -35,6 +35,7 @@ class SpecOptions {
   uint32_t m_ = 1;
   uint32_t shards_ = 0;
   uint32_t most_shards_ = 0;
+  uint64_t keys_ = 0;
   uint64_t log_bytes_ = 0;
   std::optional<uint32_t> lease_ms_;
   TuningOptions tuning_;
