@@ -9,6 +9,7 @@
 #include "format/offspring.h"
 #include "format/vote_only.h"
 #include "keeper/failover/election.h"
+#include "keeper/index/index_sizing.h"
 #include "keeper/index/rehash_plan.h"
 #include "keeper/space/neighbours.h"
 #include "keeper/space/placement.h"
@@ -119,7 +120,13 @@ CopySize berth_among(std::span<const Piece> pieces, const View& view) {
   return neighbours.berth_for(copy_size_for(view, keys));
 }
 
-bool has_no_room(const View& view) { return Room(view).capacity(copy_size_for(view, 0)).columns == 0; }
+// An index never gets smaller than it began, so one that is for more keys than could be stored wastes its
+// memory for good.
+bool has_no_room(const View& view) {
+  const uint64_t columns = Room(view).capacity(copy_size_for(view, 0)).columns;
+  const uint64_t keys = keys_for(view, view.geometry().first_index_slots);
+  return columns == 0 || storable_bytes(view.geometry(), columns) < keys * kRecordHeaderBytes;
+}
 
 // How many racks the data of such a view would outlast.
 int racks_that_data_survives(View view) {

@@ -35,6 +35,7 @@ TEST(Admin, CreatesAClusterOfProcessesThatWereStartedByHand) {
   }
   EXPECT_THAT(tessera({"tune", "--config", file}), ends_with(2, "no cluster"));
   EXPECT_THAT(tessera({"create", "--config", file, "--code", "2+4"}), ends_with(2, "needs from 6"));
+  EXPECT_THAT(tessera({"create", "--config", file, "--keys", "10000000"}), ends_with(2, "too little memory"));
   Config slip = config;
   for (size_t i = 0; i < slip.servers.size(); ++i) slip.servers[i].rack = std::string(1, "aAbcd"[i]);
   support::write_file(dir.path() / "slip.toml", format_config(slip));

@@ -19,6 +19,7 @@ class EveryKind : public ApiTest, public testing::WithParamInterface<bool> {
           "update", [](void*, tessera_item*) { return TESSERA_WRITE; }, nullptr),
       Request::mark("mark", 1h),
       Request::scan(""),
+      Request::erase_prefix("gone:"),
       Request::transaction(reads),
       Request::transaction(writes),
       Request::transaction(

@@ -77,6 +77,14 @@ TEST_F(Limits, TooManyInFlightIsBusyUntilAPoll) {
   EXPECT_EQ(narrow.get("n").value, "54");
 }
 
+TEST_F(Limits, APageOfADeleteByPrefixCountsAsItsDeletes) {
+  Client narrow = open({.max_in_flight = 100});
+  uint64_t pages = 0;
+  while (narrow.submit(Request::erase_prefix("old:").count(30).tag(pages)) == TESSERA_OK) ++pages;
+  EXPECT_EQ(pages, 3);
+  EXPECT_EQ(drain(narrow).size(), pages);
+}
+
 TEST_F(Limits, GetsThatWaitForMemoryKeepTheirOrder) {
   ASSERT_THAT(client.put("k", random_bytes(600'000, 1)), is_ok());
   Client narrow = open({.max_in_flight_mib = 1});
