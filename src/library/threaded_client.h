@@ -4,6 +4,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -60,11 +61,13 @@ class ThreadedClient final : public tessera_client {
   Tickets lent_;
   Tickets pinned_;
   bool spins_;
+  bool has_had_updates_ = false;
 
   // Shared.
   mutable std::mutex mutex_;
   Tickets submitted_;
   Tickets ended_;
+  std::optional<sigset_t> signals_to_open_;  // Before the I/O thread runs what has been submitted.
   Flag has_work_;
   Flag has_results_;
   std::condition_variable became_idle_;

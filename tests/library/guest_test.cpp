@@ -31,6 +31,21 @@ TEST_F(Guest, TheIoThreadTakesNoSignal) {
     EXPECT_EQ(sigismember(&blocked, signal), 1);
 }
 
+TEST_F(Guest, ARuntimeThatStartsAfterTheClientCanStopTheThreadThatRunsItsFunction) {
+  static std::atomic<int> stops;
+  Client threaded = open({.io_thread = true});
+  const std::array signals = {SIGPWR, SIGXCPU, SIGRTMIN + 2};
+  for (const int signal : signals) std::signal(signal, [](int) { ++stops; });
+  const auto collect = [&](Item& /*item*/) {
+    stops = 0;
+    for (const int signal : signals) std::raise(signal);
+    return TESSERA_WRITE;
+  };
+  EXPECT_THAT(threaded.update("k", collect), is_ok());
+  EXPECT_EQ(stops, signals.size());
+  for (const int signal : signals) std::signal(signal, SIG_DFL);
+}
+
 TEST_F(Guest, ACancellationWaitsForAnUpdateAndAClose) {
   const tessera_update_fn write = [](void* /*context*/, tessera_item* /*item*/) { return TESSERA_WRITE; };
   for (const bool io_thread : {false, true}) {

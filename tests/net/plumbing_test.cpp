@@ -25,6 +25,25 @@ TEST(GuestThread, TakesOnlyItsOwnFaultsAndLeavesItsStarterAsItWas) {
   EXPECT_FALSE(is_blocked(SIGTERM));
 }
 
+TEST(GuestThread, TakesTheSignalsOfARuntimeButNoneThatItsHostAwaits) {
+  const auto host = [] {
+    const std::array of_runtimes = {SIGPWR, SIGXCPU, SIGUSR2, SIGURG, SIGRTMIN + 1, SIGRTMAX};
+    for (const int number : of_runtimes) std::signal(number, [](int) {});
+    for (const int number : {SIGTERM, SIGUSR1}) std::signal(number, [](int) {});
+    sigset_t awaited;
+    sigemptyset(&awaited);
+    sigaddset(&awaited, SIGUSR1);
+    ::pthread_sigmask(SIG_BLOCK, &awaited, nullptr);
+    bool is_right = false;
+    start_guest_thread("test", [&] {
+      is_right = std::ranges::none_of(of_runtimes, is_blocked) &&
+                 std::ranges::all_of(std::array{SIGTERM, SIGUSR1, SIGRTMIN}, is_blocked);
+    }).join();
+    std::_Exit(is_right ? 0 : 1);
+  };
+  EXPECT_EXIT(host(), testing::ExitedWithCode(0), "");
+}
+
 TEST(StopSignals, RequestAStopOnceAndThenEndTheProcess) {
   const auto program = [] {
     pollfd bell{.fd = catch_stop_signals(), .events = POLLIN};
