@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <charconv>
-
 #include "backup/failure.h"
 #include "backup/folder_disk.h"
 #include "backup/network_disk.h"
@@ -13,12 +11,6 @@ namespace tessera::backup {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::optional<uint64_t> cluster_named(const std::string& name) {
-  uint64_t id = 0;
-  std::from_chars(name.data(), name.data() + name.size(), id, 16);
-  return name == archiver::folder_of(id) ? std::optional(id) : std::nullopt;
-}
 
 fs::path without_cluster(const fs::path& path) {
   return cluster_named(path.filename()) ? path.parent_path() : path;

@@ -3,10 +3,16 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <charconv>
+
+#include "archive/file.h"
+
 namespace tessera::backup {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kMark = "tessera-archive";
 
 template <class Result>
 Result or_refuse(Result result, const char* verb, const fs::path& path) {
@@ -33,7 +39,25 @@ void write_all(int fd, uint64_t offset, Bytes bytes, const fs::path& path) {
   }
 }
 
+// A file or a folder goes on taking reads and writes after it has been removed, moved or covered by a mount, but
+// the next start would not find them.
+void require_at(const fs::path& path, int fd) {
+  struct stat opened{};
+  struct stat named{};
+  or_refuse(::fstat(fd, &opened), "examine", path);
+  const bool is_gone = ::stat(path.c_str(), &named) < 0;
+  if (is_gone && errno != ENOENT) or_refuse(-1, "examine", path);
+  if (is_gone || named.st_dev != opened.st_dev || named.st_ino != opened.st_ino)
+    throw archiver::Refusal(path.string() + " has been removed or replaced; restart the archiver");
+}
+
 }  // namespace
+
+std::optional<uint64_t> cluster_named(const std::string& name) {
+  uint64_t id = 0;
+  std::from_chars(name.data(), name.data() + name.size(), id, 16);
+  return name == archiver::folder_of(id) ? std::optional(id) : std::nullopt;
+}
 
 void make_folder(const fs::path& path) {
   if (path.has_parent_path() && ::access(path.parent_path().c_str(), F_OK) < 0)
@@ -42,19 +66,40 @@ void make_folder(const fs::path& path) {
   sync_folder(path / "..");
 }
 
+void mark_for_archiver(const fs::path& root) {
+  make_folder(root);
+  const fs::path mark = root / kMark;
+  const net::Descriptor made(
+      or_refuse(::open(mark.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR), "make", mark));
+  or_refuse(::fsync(made.get()), "sync", mark);
+  sync_folder(root);
+}
+
 FolderDisk::FolderDisk(fs::path root, Access access) : root_(std::move(root)), access_(access) {
   if (access == Access::kRead) return;
-  make_folder(root_);
-  lock_ = open_folder(root_);
+  // It is opened first, and list() checks that, so the folder that is judged is the one that is used.
+  if (::access(root_.c_str(), F_OK) == 0 || errno != ENOENT) lock_ = open_folder(root_);
+  const auto is_of_archive = [](const std::string& name) { return name == kMark || cluster_named(name); };
+  if (!lock_.is_open() || std::ranges::none_of(list(""), is_of_archive)) {
+    throw archiver::Refusal(root_.string() +
+                            " has no archive, so its disk may not be mounted. If it is new, or what it had is "
+                            "gone for good, run `tessera init-archive " + root_.string() + "` once");
+  }
   if (::flock(lock_.get(), LOCK_EX | LOCK_NB) == 0) return;
   if (errno == EWOULDBLOCK) throw archiver::Refusal("another archiver is using " + root_.string());
   or_refuse(-1, "lock", root_);
 }
 
+// What a writer knows of its files says nothing of those in another folder.
+fs::path FolderDisk::find(const std::string& name) const {
+  if (access_ == Access::kWrite) require_at(root_, lock_.get());
+  return root_ / name;
+}
+
 int FolderDisk::open(const std::string& file, bool create) {
   const std::scoped_lock held(mutex_);
   if (const auto found = files_.find(file); found != files_.end()) return found->second.get();
-  const fs::path path = root_ / file;
+  const fs::path path = find(file);
   if (create) make_folder(path.parent_path());
   const int flags = (access_ == Access::kRead ? O_RDONLY : O_RDWR) | (create ? O_CREAT : 0) | O_CLOEXEC;
   net::Descriptor opened(or_refuse(::open(path.c_str(), flags, S_IRUSR | S_IWUSR), "open", path));
@@ -65,7 +110,7 @@ int FolderDisk::open(const std::string& file, bool create) {
 std::vector<std::string> FolderDisk::list(const std::string& folder) {
   std::vector<std::string> names;
   std::error_code error;
-  for (fs::directory_iterator each(root_ / folder, error); !error && each != fs::directory_iterator();
+  for (fs::directory_iterator each(find(folder), error); !error && each != fs::directory_iterator();
        each.increment(error))
     names.push_back(fs::path(folder) / each->path().filename());
   if (error && error != std::errc::no_such_file_or_directory)
@@ -91,7 +136,7 @@ void FolderDisk::write(const std::string& file, uint64_t offset, Bytes bytes) {
 
 // The kernel tells each descriptor of a failed write only once, so this leaves the writer's alone.
 void FolderDisk::mend(const std::string& file, uint64_t offset, Bytes bytes) {
-  const fs::path path = root_ / file;
+  const fs::path path = find(file);
   const net::Descriptor own(or_refuse(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open", path));
   write_all(own.get(), offset, bytes, path);
   or_refuse(::fdatasync(own.get()), "sync", path);
@@ -105,27 +150,21 @@ void FolderDisk::truncate(const std::string& file, uint64_t size) {
 void FolderDisk::sync(const std::string& file) {
   const fs::path path = root_ / file;
   or_refuse(::fdatasync(open(file, false)), "sync", path);
-  require_name(file);
+  require_at(find(file), open(file, false));
 }
 
 // It does not sync, because the kernel tells of a failed write only once, and the writer must hear that.
 void FolderDisk::uncache(const std::string& file) {
   ::posix_fadvise(open(file, false), 0, 0, POSIX_FADV_DONTNEED);
-  require_name(file);
-}
-
-// A file that somebody has removed would go on taking reads and writes.
-void FolderDisk::require_name(const std::string& file) {
-  const fs::path path = root_ / file;
-  struct stat facts{};
-  or_refuse(::fstat(open(file, false), &facts), "examine", path);
-  if (facts.st_nlink == 0) throw archiver::Refusal(path.string() + " has been removed; restart the archiver");
+  require_at(find(file), open(file, false));
 }
 
 void FolderDisk::remove(const std::string& file) {
-  const fs::path path = root_ / file;
-  if (::unlink(path.c_str()) < 0 && errno != ENOENT) or_refuse(-1, "remove", path);
+  const fs::path path = find(file);
   const std::scoped_lock held(mutex_);
+  const auto opened = files_.find(file);
+  if (opened != files_.end() && ::access(path.c_str(), F_OK) == 0) require_at(path, opened->second.get());
+  if (::unlink(path.c_str()) < 0 && errno != ENOENT) or_refuse(-1, "remove", path);
   files_.erase(file);
 }
 

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "archive/disk.h"
 #include "net/descriptor.h"
@@ -13,11 +14,18 @@ namespace tessera::backup {
 // With its parents, so that it outlasts a power cut. It throws a Refusal if it cannot.
 void make_folder(const std::filesystem::path& path);
 
+// Makes the folder, and lets an archiver begin in it. It throws a Refusal if it cannot.
+void mark_for_archiver(const std::filesystem::path& root);
+
+// The cluster whose folder has this name.
+std::optional<uint64_t> cluster_named(const std::string& name);
+
 class FolderDisk final : public archiver::Disk {
  public:
   enum class Access : uint8_t { kRead, kWrite };
 
-  // For writing, it makes the folder, and locks it against other writers.
+  // For writing, the folder must have been marked or have a cluster's folder, as the mount point of a missing disk
+  // does not. It is locked against other writers, and a sync fails once its file's path leads elsewhere.
   FolderDisk(std::filesystem::path root, Access access);
 
   const std::filesystem::path& root() const { return root_; }
@@ -33,7 +41,7 @@ class FolderDisk final : public archiver::Disk {
 
  private:
   int open(const std::string& file, bool create);
-  void require_name(const std::string& file);
+  std::filesystem::path find(const std::string& name) const;
 
   std::filesystem::path root_;
   Access access_;

@@ -13,6 +13,7 @@ void add_admin_commands(CLI::App& app);   // create, tune, scrub, accept-loss, r
 void add_upgrade_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_secret_command(CLI::App& app);
+void add_init_archive_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 

@@ -74,10 +74,10 @@ bool has_archive(const local::ClusterDir& dir) {
   return fs::is_symlink(dir.archive_path() / kCurrent) || is_whole(dir.archive_path() / kNext);
 }
 
-void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector<std::string> archivers,
-                       const archiver::Wish& wish) {
+void take_over_archive(local::ClusterDir& dir, const Config& config, const archiver::Wish& wish, const std::function<std::vector<std::string>()>& launch_archivers) {
   Admin admin(config);
   const fs::path root = dir.archive_path();
+  backup::make_folder(root);
   settle_on_one_archive(root, wish.allows_older);
   if (has_archive(dir)) {
     std::vector<std::string> folders = folders_of(root / kCurrent);
@@ -100,10 +100,8 @@ void take_over_archive(local::ClusterDir& dir, const Config& config, std::vector
 
   // An archiver may die before its first write, and its copy must not count as gone then.
   const fs::path folder = archiver::folder_of(admin.spec().geometry.cluster_id);
-  for (const char* node : local::kArchivers) {
-    fs::create_directories(root / node / folder);
-    sync_folder(root / node);
-  }
+  for (const char* node : local::kArchivers) backup::make_folder(root / node / folder);
+  std::vector<std::string> archivers = launch_archivers();
   // Syncs succeed as soon as the archivers have all the keys, which is before this process hears of it.
   fs::create_directory_symlink(local::kArchivers[0] / folder, root / kNext);
   sync_folder(root);

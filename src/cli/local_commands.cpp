@@ -56,13 +56,13 @@ std::vector<ServerSpec> arrange_servers(const Options& options) {
   return servers;
 }
 
-void bring_up_archive(ClusterDir& dir, const Options& options, const Config& config) {
+std::vector<std::string> launch_archivers(ClusterDir& dir) {
   std::vector<std::string> addresses;
   for (const char* node : local::kArchivers) {
     addresses.push_back(dir.launch(node));
     await("the archivers to listen", [&] { return dir.ready(node); });
   }
-  take_over_archive(dir, config, std::move(addresses), options.wish);
+  return addresses;
 }
 
 ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& config, const Spec& spec) {
@@ -88,7 +88,7 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
     status = admin.look();
     return is_laid_out(status) && std::ranges::all_of(status.servers, &ServerStatus::joined);
   });
-  if (options.archive) bring_up_archive(dir, options, config);
+  if (options.archive) take_over_archive(dir, config, options.wish, [&] { return launch_archivers(dir); });
   // With too few racks it is never whole, and that is no reason to fail.
   const Clock::time_point enough = Clock::now() + 3s;
   const Pending pending = confirmed(unsettled);

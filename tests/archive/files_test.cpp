@@ -16,6 +16,11 @@ using backup::FolderDisk;
 using testing::HasSubstr, testing::ThrowsMessage;
 using Keys = std::map<std::string, std::string>;
 
+std::filesystem::path marked(const std::filesystem::path& folder) {
+  backup::mark_for_archiver(folder);
+  return folder;
+}
+
 // It keeps what a power cut would leave of each file.
 class WatchedDisk final : public Disk {
  public:
@@ -102,7 +107,7 @@ class ArchiveFiles : public testing::Test {
   size_t count_files() { return find_files(disk, source.cluster_id, {}).size(); }
 
   support::TempDir folder;
-  FolderDisk disk{folder.path(), FolderDisk::Access::kWrite};
+  FolderDisk disk{marked(folder.path()), FolderDisk::Access::kWrite};
   Source source{.cluster_id = 0xabc};
   LineFiles line_files{disk, source.cluster_id};
   uint64_t lines = 0;
@@ -146,7 +151,7 @@ TEST(Horizon, GivesNoPassTheTermOfALaterKeeper) {
 TEST_F(ArchiveFiles, DoNotStandForThoseOfAnArchiverWhoseFolderIsEmpty) {
   add_base({});
   const support::TempDir mount_point;
-  FolderDisk other(mount_point.path(), FolderDisk::Access::kWrite);
+  FolderDisk other(marked(mount_point.path()), FolderDisk::Access::kWrite);
   const auto read = [&](const Wish& wish) {
     read_snapshot(std::array{NamedDisk{"one", &disk}, NamedDisk{"other", &other}}, source.cluster_id, wish,
                   [](size_t, const auto& work) { work(0); });
