@@ -39,8 +39,8 @@ void write_all(int fd, uint64_t offset, Bytes bytes, const fs::path& path) {
   }
 }
 
-// A file or a folder goes on taking reads and writes after it has been removed, moved or covered by a mount, but
-// the next start would not find them.
+// A file or a folder goes on taking reads and writes after it has been removed, moved or covered by a mount,
+// but the next start would not find them.
 void require_at(const fs::path& path, int fd) {
   struct stat opened{};
   struct stat named{};
@@ -81,9 +81,11 @@ FolderDisk::FolderDisk(fs::path root, Access access) : root_(std::move(root)), a
   if (::access(root_.c_str(), F_OK) == 0 || errno != ENOENT) lock_ = open_folder(root_);
   const auto is_of_archive = [](const std::string& name) { return name == kMark || cluster_named(name); };
   if (!lock_.is_open() || std::ranges::none_of(list(""), is_of_archive)) {
-    throw archiver::Refusal(root_.string() +
-                            " has no archive, so its disk may not be mounted. If it is new, or what it had is "
-                            "gone for good, run `tessera init-archive " + root_.string() + "` once");
+    throw archiver::Refusal(
+        root_.string() +
+        " has no archive, so its disk may not be mounted. If it is new, or what it had is "
+        "gone for good, run `tessera init-archive " +
+        root_.string() + "` once");
   }
   if (::flock(lock_.get(), LOCK_EX | LOCK_NB) == 0) return;
   if (errno == EWOULDBLOCK) throw archiver::Refusal("another archiver is using " + root_.string());

@@ -24,8 +24,8 @@ class FolderDisk final : public archiver::Disk {
  public:
   enum class Access : uint8_t { kRead, kWrite };
 
-  // For writing, the folder must have been marked or have a cluster's folder, as the mount point of a missing disk
-  // does not. It is locked against other writers, and a sync fails once its file's path leads elsewhere.
+  // For writing, the folder must have been marked or have a cluster's folder, as the mount point of a missing
+  // disk does not. It is locked against other writers, and a sync fails once its file's path leads elsewhere.
   FolderDisk(std::filesystem::path root, Access access);
 
   const std::filesystem::path& root() const { return root_; }

@@ -74,7 +74,8 @@ bool has_archive(const local::ClusterDir& dir) {
   return fs::is_symlink(dir.archive_path() / kCurrent) || is_whole(dir.archive_path() / kNext);
 }
 
-void take_over_archive(local::ClusterDir& dir, const Config& config, const archiver::Wish& wish, const std::function<std::vector<std::string>()>& launch_archivers) {
+void take_over_archive(local::ClusterDir& dir, const Config& config, const archiver::Wish& wish,
+                       const std::function<std::vector<std::string>()>& launch_archivers) {
   Admin admin(config);
   const fs::path root = dir.archive_path();
   backup::make_folder(root);

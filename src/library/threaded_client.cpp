@@ -109,7 +109,8 @@ tessera_status ThreadedClient::submit(const tessera_request& request) {
         {TESSERA_BUSY, refusal_by(holds_back_writes_.shard_of(accepted.front().key()), kWritesWait).c_str()});
   }
   // The function's runtime may have started after the client, or the client on a thread that is not its own.
-  if (intake_.has_updates() && !std::exchange(has_had_updates_, true)) signals_to_open_ = net::runtime_signals();
+  if (intake_.has_updates() && !std::exchange(has_had_updates_, true))
+    signals_to_open_ = net::runtime_signals();
   submitted_.move_here(accepted);
   is_idle_ = false;
   has_work_.set(true);

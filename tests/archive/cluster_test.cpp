@@ -349,7 +349,8 @@ TEST(Archive, AKeyThatIsPutBackIsAbsentIfItsOldValueHasExpired) {
 TEST(Archive, AnArchiverHasTheMetricsOfItsAlerts) {
   const support::TempDir dir;
   support::write_file(dir.path() / "secret", std::string(64, 's'));
-  ASSERT_THAT(support::run({support::program("tessera"), "init-archive", dir.path() / "files"}), exits_with(0));
+  ASSERT_THAT(support::run({support::program("tessera"), "init-archive", dir.path() / "files"}),
+              exits_with(0));
   support::Process archiver({support::program("tessera"), "archiver", "--dir", dir.path() / "files",
                              "--listen", "127.0.0.1:0", "--secret-file", dir.path() / "secret", "--metrics",
                              "127.0.0.1:0"});

@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
+#include <algorithm>
+#include <array>
+
 #include <csignal>
 
 #include "net/address.h"

@@ -31,7 +31,9 @@ with Archived(shards=2) as cluster:
     if archiver.poll() is not None:
         if CONTROL:
             sys.exit("the archiver does not start on its disk")
-        verdict(archiver.returncode == 2, f"the archiver refuses to start, and exits with {archiver.returncode}")
+        verdict(
+            archiver.returncode == 2, f"the archiver refuses to start, and exits with {archiver.returncode}"
+        )
     if not CONTROL:
         shutil.rmtree(folder)
         disk.rename(folder)
