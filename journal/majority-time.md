@@ -37,3 +37,17 @@ Keepers only nominate expired keys by an estimate. The delete goes through an or
 ## A wrong guess
 
 Readings were first counted by address. The simulator's new fault, a minority of wrong clocks, showed within the hour that a dead server's address can lead to a wrong clock and give it a second vote. They are now counted by incarnation.
+
+## Half must answer
+
+Dead servers later kept their say until they were drained, but were left out whenever all the others agreed with the caller. Three wrong clocks of seven could so [expire a lock early](bugs/silent-clocks-count-as-dead.md), once the other four had been paused in turn.
+
+| option | verdict |
+|---|---|
+| Any survivors tell the time | A paused server looks like a dead one, so a minority decides. |
+| Only more than half do | A group of four at 2+1 would lose its time with two deaths, although a right clock must be among the rest. |
+| **At least half do, if they agree with the caller** | Chosen. Most clocks are right, so any half has a right one. It is one more condition, and no message. |
+
+The price is that request ids and expiries wait while over half of all servers are dead, and neither drained nor replaced. Plain requests go on. Of 28 scripts about clocks, only [`last-death-stops-the-clusters-time`](bugs/last-death-stops-the-clusters-time.md) showed that. The error names both remedies.
+
+It was first to name only `drain`. But the new script showed that a drain is refused while a group has fewer servers up than its code is wide, as with two of five at 2+1. That refusal is right, so such a group needs a new server.

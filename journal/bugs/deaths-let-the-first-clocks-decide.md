@@ -10,6 +10,6 @@
 
 **Cost.** While half of the servers are down, requests that need the time wait if one more is silent, until a keeper has marked it as down.
 
-**What is left.** Nothing tells a server that has been silent for long from a dead one. If every right clock is on such a server, and the caller's is wrong like the rest, the wrong time holds.
+**What was left.** Nothing tells a server that has been silent for long from a dead one. That became [`silent-clocks-count-as-dead`](silent-clocks-count-as-dead.md).
 
 **Tests.** `WrongMachine.WaitsForTheLivingBeforeItLeavesOutTheDead` failed before the fix. The script has the bug's name.

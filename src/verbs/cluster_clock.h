@@ -2,9 +2,9 @@
 //
 // Each memory server tells its wall clock when a connection is set up, and in a word that anyone may READ.
 // The time is known only while most of all the cluster's machines agree on it. So no minority can move it,
-// whoever answers first, is cut off or has died. Servers may die one after another, so the dead are left out
-// while all the others answer, and agree with this machine. Between two readings the time advances with this
-// machine's monotonic clock.
+// whoever answers first, is cut off or has died. Half of the servers are enough if keepers have marked all
+// the others as down, and that half agrees with this machine. Fewer never are, since a server that seems dead
+// may only be silent. Between two readings the time advances with this machine's monotonic clock.
 #pragma once
 
 #include <algorithm>
