@@ -28,11 +28,13 @@ By counting the words that pass, a random word does this about once in 2^32 time
 
 **Fix.** The keeper refuses neither, and brings the chunk back (`keeper/hidden_chunks.h`). The fill's check can be inverted, and so gives the chunk's nonce. If the chunk was folded, the log is only as if it had yet to be freed, so no new level is needed.
 That does not hold for frames from before the last replay, for fold notes, or for another shard's frames in reused memory, and those stay out. Keepers now empty the fill of a chunk that they free, so that only damage and an older keeper's chunks take this path.
-A replay looks behind every first entry of the heir, and folding looks behind those that promise no frames.
+A replay looks behind every first entry of the heir, and folding looks behind each one as it closes.
 
-**Cost.** One WRITE of 16 bytes for each freed chunk on each copy, one more round in a poll that meets a new empty chunk, and one more round in a replay.
+**Cost.** One WRITE of 16 bytes for each freed chunk on each copy, and one more round in a replay. A poll that meets newly closed chunks takes one more round on each copy, with a READ of 16 bytes for each chunk, which is 29 bytes on the wire. No client waits for it.
 
-**What remains.** Folding believes an entry that keeps its nonce and gives a smaller length, if both copies are damaged alike or the home's is. This part of the bug is open. The chunk is freed without its last frames, and a get gives the older value after a failover. Nor does a chunk come back if one of its frames is damaged too.
+**A shorter chunk.** At first folding looked only behind entries that promise no frames. So it believed one that kept its nonce and gave a smaller length. The chunk was freed without its last frames, and a get gave the older value after a failover. Deleting that condition was the whole fix.
+
+**What remains.** A chunk does not come back if its fill or one of its frames is damaged too. That takes two separate pieces of damage, of which one passes a check, and no checksum rules that out.
 
 | idea | verdict |
 |---|---|
@@ -41,4 +43,4 @@ A replay looks behind every first entry of the heir, and folding looks behind th
 
 **Tests.** Six stories in `tests/sim/keeper/repair_stories.cpp`, from `TheHeirsFillAndTheEndOfItsLastFrameAreWiped` on, with the mutants `fill_unannounced` and `any_checked_entry`. Five were seen to fail before the fix, and `TheHeirsEntryAndLastFrameAreWiped` with its rule put back as it was.
 `TheHeirsEntryTurnsIntoThatOfAnEmptyChunk` failed until the second fix, which also has `TheHomesEntryTurnsIntoThatOfAnEmptyChunk`, `AWriterTakesThePlaceOfAChunkThatKeptItsFill` and the mutant `chunks_stay_hidden`.
-`TheHomesEntryTurnsIntoThatOfAShorterChunk` shows the smaller length on the home, and is expected to fail.
+`TheHomesEntryTurnsIntoThatOfAShorterChunk` shows the smaller length on the home, and catches the mutant `fold_believes_lengths`.
