@@ -4,16 +4,14 @@
 
 **How it showed.** Two acknowledged puts of one key got the same version, at 8.66 s and at 15.19 s.
 
-**Cause, as far as it is traced.** A rollback of all the servers went unnoticed, so acknowledged writes were lost with no error.
+All six servers had gone back to snapshots while both keepers were dead, and the next keeper served from them.
 
-1. The shard's keeper is killed at 8.47 s, and clients go on writing until 8.66 s.
-2. At 8.70 s both keepers are killed, and all six servers go back to snapshots. The standby then restarts empty.
-3. The operator runs `accept-loss` twice, but the shard is not given up, and no new era begins.
-4. At 13.6 s a new keeper finds a lapse. It keeps the other five servers as members, replays no record, and serves from the old home.
-5. The key's next version is eight below the last that was acknowledged, so the numbers are given out again.
+**A wrong guess.** It was first taken for a limit that the promises name: that some keeper or etcd must know of a later time than the snapshot. But the simulator rolls back only when etcd does.
 
-This looks like a limit that [the promises](../../docs/promises.md) name: if all of a shard's copies go back, some keeper or etcd must know of a later time than the snapshot. That is not confirmed, because neither the snapshot's time nor etcd's record of progress was read. If etcd did know of a later time, this is a bug of its own.
+**Cause.** Keepers wrote etcd's record of progress with a plain put. The home's count there was 15, and fell to 6 while every keeper was dead, when a delayed put arrived. In 150 seeds the record fell four times.
 
-**Fix.** It is open, and none has been tried.
+**The same mistake elsewhere.** A keeper also dropped from the record each address that its own spec lacked. So one with an old spec erased the count of a server that had just been added.
 
-**Tests.** It has no story. At `1b1f6bc5`, `tessera-sim --seeds 94046452 --trace 2` shows it.
+**Fix.** A commit replaces only the record that it has merged. An address leaves the record only in a commit that also expects a spec which lacks it. [The record of progress](../record-of-progress.md) has the options, and the other puts that were examined.
+
+**Tests.** The simulated etcd fails any run in which a commit lowers a count. `ACommitOfTheRecordArrivesLate` catches the mutant `record_is_overwritten`, and `AKeeperWithAnOldSpecWritesTheRecord` catches `record_drops_new_servers`, each in 100 of 100 seeds.

@@ -6,7 +6,6 @@
 #include "client/routing/cluster.h"
 #include "format/vote_only.h"
 #include "keeper/membership/doubt.h"
-#include "keeper/membership/progress_record.h"
 
 namespace tessera {
 namespace {
@@ -131,8 +130,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   // A keeper that remembers an earlier cluster has marked etcd as doubted.
   Coordinator::Transaction commit{.expects = {{kSpecKey, ""}},
                                   .puts = {{kSpecKey, archive::encode(spec)},
-                                           {doubt_key(spec.level), std::to_string(geometry.cluster_id)}},
-                                  .erases = {kProgressKey}};
+                                           {doubt_key(spec.level), std::to_string(geometry.cluster_id)}}};
   if (!co_await coordinator.transact(std::move(commit))) co_return etcd_failure(coordinator);
   co_return std::nullopt;
 }

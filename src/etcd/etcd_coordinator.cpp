@@ -83,19 +83,23 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
   co_return entries;
 }
 
-// etcd compares bytes, and while the secret is being changed an expected value may have either seal.
+// etcd compares bytes, and while the secret is being changed an expected value may have either seal. A record
+// of progress that has neither counts as absent, as it does in a list, or it could never be replaced.
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {
   std::vector<Pair> sealed = transaction.expects;
   for (auto& [key, value] : sealed) value = value.empty() ? "" : etcd::seal(secret_, {key}, value);
+  const auto is_progress = [](const Pair& pair) { return pair.key.starts_with(kProgressPrefix); };
+  const bool seal_may_differ = secret_.values().size() > 1 || std::ranges::any_of(sealed, is_progress);
   for (;;) {
     std::vector<Stored> found;
-    if (co_await try_to_transact(transaction, sealed, secret_.values().size() > 1 ? &found : nullptr))
-      co_return true;
+    if (co_await try_to_transact(transaction, sealed, seal_may_differ ? &found : nullptr)) co_return true;
     const std::vector<Pair> tried = sealed;
     for (const Stored& stored : found) {
       for (size_t i = 0; i < sealed.size(); ++i) {
-        if (stored.place.key == sealed[i].key && !sealed[i].value.empty() &&
-            etcd::unseal(secret_, {sealed[i].key}, stored.sealed) == transaction.expects[i].value)
+        const Pair& expected = transaction.expects[i];
+        if (stored.place.key != expected.key) continue;
+        const std::optional<std::string> value = etcd::unseal(secret_, {expected.key}, stored.sealed);
+        if (expected.value.empty() ? !value && is_progress(expected) : value == expected.value)
           sealed[i].value = stored.sealed;
       }
     }
@@ -183,6 +187,17 @@ Task<bool> EtcdCoordinator::compact(int64_t revision) {
   }
   const json request = {{"revision", std::to_string(revision)}};
   co_return co_await call("kv/compaction", request);
+}
+
+// Pages that a compaction has freed still count against the quota, but etcd fills them before it grows.
+Task<std::optional<Coordinator::Usage>> EtcdCoordinator::usage() {
+  std::optional<Usage> found;
+  co_await call("maintenance/status", json::object(), [&](const json& status) {
+    Usage told{.used_bytes = std::stoull(status.at("dbSizeInUse").get<std::string>())};
+    if (const int64_t quota = integer(status, "dbSizeQuota"); quota > 0) told.quota_bytes = quota;
+    found = told;
+  });
+  co_return found;
 }
 
 Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duration ttl) {

@@ -18,6 +18,7 @@ class EtcdCoordinator final : public Coordinator {
   Task<bool> transact(Transaction transaction) override;
   Task<bool> could_commit() override;
   Task<bool> compact(int64_t revision) override;
+  Task<std::optional<Usage>> usage() override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;
   std::string last_error() const override { return last_error_; }
   bool was_denied() const override { return was_denied_; }

@@ -35,6 +35,14 @@ class Coordinator {
     std::vector<std::string> erases;
   };
 
+  struct Usage {
+    uint64_t used_bytes = 0;          // With the values that were replaced since the last compaction.
+    uint64_t quota_bytes = 2 * kGiB;  // That is etcd's default. Releases before 3.6 tell no other.
+
+    // The alert TesseraEtcdFilling has the same limit.
+    bool is_filling() const { return used_bytes > quota_bytes / 2; }
+  };
+
   virtual ~Coordinator() = default;
 
   // A linearizable read, in key order. Empty on failure.
@@ -53,6 +61,9 @@ class Coordinator {
   // Lets etcd forget the values that were replaced before that revision. etcd does that to all keys or none,
   // so it is done only if etcd is seen to hold no key of anyone else.
   virtual Task<bool> compact(int64_t /*revision*/) { co_return true; }
+
+  // How full etcd is. Empty on failure, and some releases tell only their root user.
+  virtual Task<std::optional<Usage>> usage() { co_return std::nullopt; }
 
   // Keeps one key alive for `ttl` more, under a lease. Writes it only if it has changed or lapsed.
   virtual Task<bool> announce(std::string key, std::string value, Duration ttl) = 0;
@@ -77,6 +88,7 @@ constexpr const char* kDoubtKey = "control/behind";  // Find it with mark_in().
 constexpr const char* kDoubted = "yes";
 constexpr const char* kKeeperPrefix = "control/keeper/";
 constexpr const char* kViewPrefix = "view/";
+constexpr const char* kProgressPrefix = "progress/";  // See membership/stored_progress.h.
 // It exists once the cluster has been backed up, or restored from a backup.
 inline std::string backed_up_key(uint64_t cluster_id) {
   return "backup/" + std::to_string(cluster_id) + "/taken";

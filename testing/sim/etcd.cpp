@@ -3,6 +3,8 @@
 #include <set>
 
 #include "base/check.h"
+#include "format/archive.h"
+#include "keeper/membership/stored_progress.h"
 
 namespace tessera::sim {
 namespace {
@@ -19,14 +21,15 @@ class Etcd::Client final : public Coordinator {
   Client(Etcd& etcd, Thread& thread) : etcd_(etcd), thread_(thread) {}
 
   Task<std::optional<std::vector<Entry>>> list(std::string prefix) override {
-    return call<std::vector<Entry>>(
-        [&etcd = etcd_, prefix = std::move(prefix)] { return etcd.list(prefix); });
+    return call<std::vector<Entry>>([&etcd = etcd_, prefix] { return etcd.list(prefix); }, delay_of(prefix));
   }
 
   Task<bool> transact(Transaction transaction) override {
-    return answered(call<bool>([&etcd = etcd_, transaction = std::move(transaction)] {
+    const Duration late_by = transaction.puts.empty() ? 0s : delay_of(transaction.puts.front().key);
+    auto apply = [&etcd = etcd_, transaction = std::move(transaction)] {
       return !etcd.trouble.full && etcd.transact(transaction) ? std::optional(true) : std::nullopt;
-    }));
+    };
+    return answered(call<bool>(std::move(apply), late_by));
   }
 
   Task<bool> could_commit() override {
@@ -55,14 +58,18 @@ class Etcd::Client final : public Coordinator {
 
   static Task<bool> answered(Task<std::optional<bool>> task) { co_return (co_await task).has_value(); }
 
+  Duration delay_of(const std::string& key) const {
+    return etcd_.delay_of ? etcd_.delay_of(thread_.machine(), key) : 0s;
+  }
+
   template <class T>
-  Task<std::optional<T>> call(std::function<std::optional<T>()> apply) {
+  Task<std::optional<T>> call(std::function<std::optional<T>()> apply, Duration late_by = 0s) {
     const auto signal = std::make_shared<Signal>(thread_);
     const auto state = std::make_shared<Call<T>>(Call<T>{std::move(apply), std::nullopt, signal});
     World& world = thread_.machine().world;
     const Duration delay = world.dice.one_in(etcd_.trouble.late_odds) ? world.dice.any_scale(10ms, 6s)
                                                                       : world.dice.any_scale(100us, 3ms);
-    world.after(delay + etcd_.trouble.slowness + thread_.machine().etcd_delay,
+    world.after(delay + late_by + etcd_.trouble.slowness + thread_.machine().etcd_delay,
                 [&etcd = etcd_, &thread = thread_, state, restores = etcd_.restores_] {
                   if (restores == etcd.restores_) serve(etcd, thread, state);
                 });
@@ -125,16 +132,35 @@ bool Etcd::transact(const Coordinator::Transaction& transaction) {
     const auto found = disk_.items.find(key);
     if ((found == disk_.items.end() ? Bytes() : found->second.value) != expected) return false;
   }
+  const auto is_progress = [](const std::string& key) { return key.starts_with(kProgressPrefix); };
+  const auto before = std::ranges::any_of(changed, is_progress) ? std::optional(progress()) : std::nullopt;
   ++disk_.revision;
   for (const auto& [key, value] : transaction.puts) {
     Item& item = disk_.items[key];
     item = {value, disk_.revision, machine_.world.now()};
   }
   for (const std::string& key : transaction.erases) disk_.items.erase(key);
+  if (before) audit_progress(*before);
   if (on_commit) {
     for (const auto& [key, value] : transaction.puts) on_commit(key, value);
   }
   return true;
+}
+
+ProgressRecord Etcd::progress() const {
+  std::vector<Coordinator::Entry> entries;
+  for (const char* key : {kProgressKey, kRisesKey}) {
+    if (disk_.items.contains(key)) entries.push_back({key, disk_.items.at(key).value});
+  }
+  return StoredProgress(entries).record();
+}
+
+// No commit may lower a count at an address of the spec.
+void Etcd::audit_progress(ProgressRecord before) const {
+  const auto stored = disk_.items.find(kSpecKey);
+  const auto spec = archive::decode<Spec>(stored != disk_.items.end() ? stored->second.value : "");
+  before.keep_only([&](const std::string& address) { return spec && spec->find(address) != nullptr; });
+  if (before.falls_to(progress())) throw Violation("etcd's record of progress has fallen", Harm::kBrokenRule);
 }
 
 void Etcd::announce(const std::string& key, const std::string& value, Duration ttl) {

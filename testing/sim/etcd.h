@@ -4,6 +4,7 @@
 #include <map>
 
 #include "keeper/coordinator.h"
+#include "keeper/membership/progress_record.h"
 #include "sim/network.h"
 
 namespace tessera::sim {
@@ -37,6 +38,7 @@ class Etcd {
   std::unique_ptr<Coordinator> connect(Thread& thread);
 
   const Disk& disk() const { return disk_; }
+  ProgressRecord progress() const;
   // Requests that are on their way are lost. Nothing else shows it, so this stands for a snapshot of its
   // machine's memory, with a clock that stays right, as well as for an old copy of its disk.
   void restore(Disk copy) {
@@ -48,6 +50,8 @@ class Etcd {
   void restart_leases();
 
   Trouble trouble;
+  // How much later a list of that prefix arrives, or a transaction whose first put has that key.
+  std::function<Duration(const Machine& from, const std::string& key)> delay_of;
   std::map<std::string, uint64_t> reads;  // How many it has answered, by prefix.
   // For each key that a transaction has put, once all of it is applied.
   std::function<void(const std::string& key, const std::string& value)> on_commit;
@@ -57,6 +61,7 @@ class Etcd {
 
   std::vector<Coordinator::Entry> list(const std::string& prefix);
   bool transact(const Coordinator::Transaction& transaction);
+  void audit_progress(ProgressRecord before) const;
   void announce(const std::string& key, const std::string& value, Duration ttl);
 
   Machine& machine_;

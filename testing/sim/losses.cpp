@@ -50,17 +50,13 @@ Task<> Losses::put_all_back() {
     snapshots.emplace_back(server.incarnation(), server.snapshot());
   }
   co_await sleep_for(cluster_.operator_thread, dice_.between(kViewLease + 250ms, 4s));
-  const Etcd::Disk disk = cluster_.etcd.disk();
-  if (!disk.items.contains(kProgressKey)) co_return;
-  const auto record =
-      archive::decode<ProgressRecord>(disk.items.at(kProgressKey).value).value_or(ProgressRecord{});
+  const ProgressRecord record = cluster_.etcd.progress();
   for (size_t i = 0; i < cluster_.servers.size(); ++i) {
     if (i >= snapshots.size() || !cluster_.servers[i].running()) co_return;
     const auto& [incarnation, snapshot] = snapshots[i];
     const auto then = load<ProgressWord>(&snapshot[kProgressAt]);
-    // A record that is still on its way to etcd may be older.
     if (cluster_.servers[i].incarnation() != incarnation ||
-        record.count_of(incarnation + then.life) <= then.count + 4U)
+        record.count_of(incarnation + then.life) <= then.count)
       co_return;
   }
   std::vector<KeeperProcess*> restarted;

@@ -197,6 +197,27 @@ TEST_F(Etcd, ATrialCommitChangesNothingAndFailsOnceEtcdIsFull) {
   EXPECT_TRUE(loop.run(etcd->list("k")));
 }
 
+TEST_F(Etcd, TellsHowFullItsHistoryHasMadeIt) {
+  start(1);
+  const auto used_bytes = [&] { return loop.run(etcd->usage()).value().used_bytes; };
+  EXPECT_EQ(loop.run(etcd->usage()).value().quota_bytes, 2 * kGiB);
+  for (int i = 0; i < 5; ++i)
+    ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k", std::string(500'000, 'v')}}})));
+  EXPECT_TRUE(eventually([&] { return used_bytes() > 2'500'000; }));
+}
+
+TEST_F(Etcd, OnlyARecordOfProgressThatAnotherSecretHasSealedIsReplaced) {
+  start(1);
+  const std::string record = std::string(kProgressPrefix) + "counts";
+  Config former = config;
+  former.client.secret = std::string("another secret");
+  ASSERT_TRUE(loop.run(EtcdCoordinator(loop, former).transact({.puts = {{record, "a"}, {"view/0/", "a"}}})));
+  EXPECT_FALSE(loop.run(etcd->commit("view/0/", "b", "")));
+  EXPECT_TRUE(loop.run(etcd->commit(record, "b", "")));
+  EXPECT_FALSE(loop.run(etcd->commit(record, "c", "")));
+  EXPECT_EQ(list(kProgressPrefix).at(0).value, "b");
+}
+
 TEST_F(Etcd, RefusesAddressesOfSeparateEtcds) {
   start(1);
   const std::string first = config.etcd.front();

@@ -207,9 +207,8 @@ Task<> Attendant::await_record() {
   while (tried_at_ < turn && env_.now() < end) co_await record_tried_.wait_at_most(end - env_.now());
 }
 
-// Any keeper writes the record once it lacks what that keeper knew a turn before. So it is written about once
-// a second, however many there are. It replaces only the record that it has merged, so a put that arrives late
-// lowers no count.
+// Any keeper writes the record once it lacks what that keeper knew a turn before. So it is written at most
+// once in a turn, however many there are.
 Task<> Attendant::keep_recording() {
   for (ProgressRecord before;;) {
     const Time began = env_.now();
@@ -217,17 +216,17 @@ Task<> Attendant::keep_recording() {
     const auto entries = co_await coordinator_.list(kProgressPrefix);
     read_has_failed_ = !entries;
     if (entries) {
-      const auto stored = archive::decode<ProgressRecord>(value_of(*entries)).value_or(ProgressRecord{});
-      const bool is_due = before.is_ahead_of(stored);
+      StoredProgress stored(*entries);
+      const bool is_due = before.is_ahead_of(stored.record());
       before = board_.standings().with_record([&](ProgressRecord& record) {
-        if (!TESSERA_MUTANT(no_progress_record)) record.merge(stored);
+        if (!TESSERA_MUTANT(no_progress_record)) record.merge(stored.record());
         record.keep_only([this](const std::string& address) { return wanted_.contains(address); });
         return record;
       });
       read_at_ = began;
-      if (!entries->empty()) record_revision_ = entries->front().revision;
+      if (!entries->empty()) record_revision_ = entries->back().revision;
       if (is_due && board_.read()->etcd_has_spec && began >= write_at_)
-        tasks_.spawn(write_record(archive::encode(before), value_of(*entries)));
+        tasks_.spawn(write_record(before, std::move(stored)));
     }
     tried_at_ = began;
     record_tried_.notify();
@@ -235,10 +234,24 @@ Task<> Attendant::keep_recording() {
   }
 }
 
-Task<> Attendant::write_record(std::string record, std::string replaced) {
+Task<> Attendant::write_record(ProgressRecord record, StoredProgress stored) {
   const Time asked = env_.now();
   write_at_ = Time::max();
-  co_await coordinator_.commit(kProgressKey, std::move(record), std::move(replaced));
+  if (!TESSERA_MUTANT(record_drops_new_servers)) record.merge(stored.record());
+  // An address that this keeper lacks may be newer than its spec. Only etcd's can show that it has left.
+  std::optional<Coordinator::Pair> proof;
+  if (!record.has_only([this](const std::string& address) { return wanted_.contains(address); })) {
+    const auto entries = co_await coordinator_.list(kSpecKey);
+    if (const auto spec = entries ? archive::decode<Spec>(value_of(*entries)) : std::nullopt) {
+      record.keep_only([&](const std::string& address) {
+        return wanted_.contains(address) || spec->find(address) != nullptr;
+      });
+      proof = {kSpecKey, value_of(*entries)};
+    }
+  }
+  Coordinator::Transaction transaction = stored.replace_by(record);
+  if (proof) transaction.expects.push_back(std::move(*proof));
+  co_await coordinator_.transact(std::move(transaction));
   write_at_ = env_.now() + std::min<Duration>(kTimesACommit * (env_.now() - asked), kViewLease);
 }
 

@@ -10,6 +10,7 @@
 #include "format/spec.h"
 #include "keeper/coordinator.h"
 #include "keeper/membership/cluster_health.h"
+#include "keeper/membership/stored_progress.h"
 #include "remote/attendance.h"
 #include "remote/peers.h"
 
@@ -48,7 +49,7 @@ class Attendant {
   bool may_end_lapse(const Attendance::Reading& reading, Known& known);
   Task<> await_record();
   Task<> keep_recording();
-  Task<> write_record(std::string record, std::string replaced);
+  Task<> write_record(ProgressRecord record, StoredProgress stored);
   Task<> keep_compacting();
 
   Env& env_;

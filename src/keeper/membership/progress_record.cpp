@@ -57,4 +57,46 @@ void ProgressRecord::keep_only(const std::function<bool(const std::string&)>& is
   std::erase_if(places_, [&](const Place& place) { return !is_listed(place.address); });
 }
 
+bool ProgressRecord::has_only(const std::function<bool(const std::string&)>& is_listed) const {
+  return std::ranges::all_of(places_, is_listed, &Place::address);
+}
+
+bool ProgressRecord::has_crowded_out(const std::string& address, uint64_t server) const {
+  const auto place = std::ranges::find(places_, address, &Place::address);
+  return place != places_.end() && place->counts.size() == kMostAtAnAddress &&
+         std::ranges::count(place->counts, server, &Count::server) == 0;
+}
+
+bool ProgressRecord::falls_to(const ProgressRecord& later) const {
+  return std::ranges::any_of(places_, [&](const Place& place) {
+    return std::ranges::any_of(place.counts, [&](const Count& each) {
+      return later.count_of(each.server) < each.count && !later.has_crowded_out(place.address, each.server);
+    });
+  });
+}
+
+std::optional<std::string> ProgressRecord::rises_since(const ProgressRecord& base) const {
+  if (places_.size() != base.places_.size()) return std::nullopt;
+  std::string rises;
+  for (const Place& place : base.places_) {
+    const Count latest = place.counts.empty() ? Count{} : place.counts.front();
+    const uint64_t rise = std::max(count_of(latest.server), latest.count) - latest.count;
+    if (rise > UINT8_MAX) return std::nullopt;
+    rises += static_cast<char>(rise);
+  }
+  ProgressRecord told = base;
+  told.add_rises(rises);
+  const auto is_told = [&](const Count& each) { return told.count_of(each.server) >= each.count; };
+  for (const Place& place : places_) {
+    if (!std::ranges::all_of(place.counts, is_told)) return std::nullopt;
+  }
+  return rises;
+}
+
+void ProgressRecord::add_rises(Bytes rises) {
+  for (size_t i = 0; i < std::min(rises.size(), places_.size()); ++i) {
+    if (!places_[i].counts.empty()) places_[i].counts.front().count += static_cast<uint8_t>(rises[i]);
+  }
+}
+
 }  // namespace tessera

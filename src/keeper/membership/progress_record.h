@@ -3,16 +3,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "format/directory.h"
 
 namespace tessera {
-
-// A list of this prefix leaves out a record that another secret has sealed, so `create` erases that.
-constexpr const char* kProgressPrefix = "progress/";
-constexpr const char* kProgressKey = "progress/counts";
 
 class ProgressRecord {
  public:
@@ -29,6 +26,14 @@ class ProgressRecord {
   // Whether `other` lacks the count of the latest server at some address.
   bool is_ahead_of(const ProgressRecord& other) const;
   void keep_only(const std::function<bool(const std::string& address)>& is_listed);
+  bool has_only(const std::function<bool(const std::string& address)>& is_listed) const;
+  // Whether `later` has a lower count of some server. It may have forgotten one to make room for others.
+  bool falls_to(const ProgressRecord& later) const;
+
+  // A byte for each address, by which the count of its latest server has risen since `base`. Empty if that
+  // cannot say all that this record knows.
+  std::optional<std::string> rises_since(const ProgressRecord& base) const;
+  void add_rises(Bytes rises);
 
   void fields(auto& io) { io(places_); }
 
@@ -50,6 +55,7 @@ class ProgressRecord {
   };
 
   std::vector<Count>& counts_at(const std::string& address);
+  bool has_crowded_out(const std::string& address, uint64_t server) const;
 
   std::vector<Place> places_;
 };

@@ -1,5 +1,6 @@
 // Servers that go back to a snapshot, or only pause, while no keeper has them in view.
-#include "keeper/membership/progress_record.h"
+#include "admin/servers.h"
+#include "keeper/membership/stored_progress.h"
 #include "remote/attendance.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
@@ -496,6 +497,48 @@ void a_keeper_refills_an_old_record_before_all_go_back(Stage& stage) {
   expect_the_loss_to_be_found(stage);
 }
 
+uint64_t recorded_count(const Stage& stage, const ServerProcess& server) {
+  return stage.etcd.progress().count_of(server.incarnation());
+}
+
+// The simulated etcd fails the run if a commit lowers a count.
+void a_commit_of_the_record_arrives_late(Stage& stage) {
+  stage.world.run_for(2s);
+  const uint64_t before = recorded_count(stage, stage.home());
+  bool is_held_up = false;
+  stage.etcd.delay_of = [&](const Machine& /*from*/, const std::string& key) {
+    return key == kRisesKey && !std::exchange(is_held_up, true) ? 8s : 0s;
+  };
+  stage.world.run_for(7s);
+  stage.etcd.delay_of = nullptr;
+  expect(is_held_up && recorded_count(stage, stage.home()) > before + 8, "later commits overtake it");
+  stage.world.run_for(3s);
+}
+
+void a_keeper_with_an_old_spec_writes_the_record(Stage& stage) {
+  const KeeperProcess& informed = stage.keeper();
+  const KeeperProcess& unaware = stage.add_keeper();
+  stage.world.run_for(3s);
+  stage.etcd.delay_of = [&](const Machine& from, const std::string& key) {
+    return &from == &unaware.machine && key == kControlPrefix ? 5s : 0s;
+  };
+  stage.world.run_for(100ms);
+  const ServerProcess& added = stage.add_server({});
+  stage.edit([&](Spec& spec) { spec.servers.push_back(added.role); });
+  stage.await("the record has the new server", [&] { return recorded_count(stage, added) != 0; });
+  stage.network.block(informed.machine, stage.etcd.machine());
+  const uint64_t before = recorded_count(stage, stage.home());
+  stage.await("the other keeper writes", [&] { return recorded_count(stage, stage.home()) > before + 4; });
+  stage.etcd.delay_of = nullptr;
+  stage.network.unblock(informed.machine, stage.etcd.machine());
+  stage.await_whole();
+
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  expect(stage.run(drain_servers(admin, {added.role.address}, {})).status == TESSERA_OK, "it is drained");
+  expect(stage.run(remove_servers(admin, {added.role.address}, {})).status == TESSERA_OK, "it is removed");
+  stage.await("the record forgets it", [&] { return recorded_count(stage, added) == 0; });
+}
+
 // It knows only counts from before the snapshot, and reaches the servers before it reaches etcd.
 void a_keeper_sleeps_through_all_that_is_undone(Stage& stage) {
   KeeperProcess& sleeper = stage.keeper();
@@ -621,6 +664,11 @@ std::vector<Story> lapse_stories() {
        a_keeper_sleeps_through_all_that_is_undone,
        {},
        {"lapse_ends_without_record"}},
+      {"ACommitOfTheRecordArrivesLate", a_commit_of_the_record_arrives_late, {}, {"record_is_overwritten"}},
+      {"AKeeperWithAnOldSpecWritesTheRecord",
+       a_keeper_with_an_old_spec_writes_the_record,
+       {},
+       {"record_drops_new_servers"}},
       {"AllGoBackWhileNoWorkerRuns", all_go_back_while_no_worker_runs, {}, {"only_workers_raise"}},
       {"EveryCopyGoesBackWhileNoKeeperRuns", every_copy_goes_back_while_no_keeper_runs, {}, {}},
   };
