@@ -1,6 +1,6 @@
 # `keeper-goes-back-with-its-shard`
 
-One part of this is **open**: a keeper that cannot reach etcd.
+One part of this is **open**: a keeper that cannot reach etcd, with servers on virtual machines that report no restores. [A server whose hypervisor reports the restore ends itself](../restores-are-reported.md).
 
 **Found by** a review of the limits in the promises.
 
@@ -19,4 +19,4 @@ So it does the same in both. To stop in the first is to stop all writes in each 
 
 A snapshot that falls between etcd's answer and the stamp, which are two round trips apart, also lets that one stamp through. Every check has such a time behind it.
 
-**Tests.** The story `AllServersGoBackWithAKeeperThatReachesEtcd` was seen to fail before the fix, and catches the mutant `stamp_before_the_record`. `AllServersGoBackWithTheirKeeper` has no etcd, and is expected to fail.
+**Tests.** The story `AllServersGoBackWithAKeeperThatReachesEtcd` was seen to fail before the fix, and catches the mutant `stamp_before_the_record`. `AllServersGoBackWithTheirKeeper` has no etcd and no report, and is expected to fail. `AllServersAreToldThatTheyWentBackWithTheirKeeper` passes.

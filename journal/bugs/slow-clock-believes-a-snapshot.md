@@ -1,6 +1,6 @@
 # `slow-clock-believes-a-snapshot`
 
-This is **open**.
+This is **open** only on virtual machines that report no restores. [A server whose hypervisor reports the restore ends itself](../restores-are-reported.md). The second attempt below will not be finished, since it slows every open and closes only this one of three such bugs.
 
 **Found by** an independent test of the core.
 
@@ -32,4 +32,4 @@ Only etcd can tell the two apart. Clients do not use it, and one that asked it w
 
 The wrong answer is the worse of the two, but it needs a restore and a client's clock that is wrong by the same time. The refusal needs only the loss of the keepers. The second attempt has not been run through all the tests, and is not applied.
 
-**Tests.** The script, which is expected to fail.
+**Tests.** The script has no report, and is expected to fail. With one, its get was seen to be refused. `restored-server-ends` tests the report.

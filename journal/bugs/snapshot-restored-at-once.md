@@ -1,6 +1,6 @@
 # `snapshot-restored-at-once`
 
-This is **open**, except for a client that has itself seen a later count.
+This is **open** only on virtual machines that report no restores, and there not for a client that has itself seen a later count. [A server whose hypervisor reports the restore ends itself](../restores-are-reported.md).
 
 **Found by** a review of the limits in the promises.
 
@@ -13,4 +13,7 @@ To tell them apart, a write would have to wait until something outside the group
 
 Between those lies a restore within 2 s that a keeper will notice, but has not yet. A new connection could wait for the next stamp, at the price that [`slow-clock-believes-a-snapshot`](slow-clock-believes-a-snapshot.md) describes, and each failover would pay that too.
 
-**Tests.** The story `AllServersGoBackAtOnceUnderAClientThatSawMore` was seen to fail before the change, and catches the mutant `polls_forget_counts`. `AllServersGoBackAtOnce` and `AllServersGoBackToAfterTheLastCount` are expected to fail.
+**Tests.** The story `AllServersGoBackAtOnceUnderAClientThatSawMore` was seen to fail before the change, and catches the mutant `polls_forget_counts`. `AllServersGoBackAtOnce` and `AllServersGoBackToAfterTheLastCount` have no report, and are expected to fail. Their twins `AllServersAreToldThat...` have one, and pass.
+
+**The first story was unsteady,** and made no progress in about one seed of 100. Its operator made the list of losses in the millisecond in which the keeper gives the servers new lives. In 2 of 400 seeds the list then had three servers, and neither copy of the index. The keeper rightly gave up no index that was not listed.
+`tessera accept-loss` ends at that point, and says that those keys were not on the list. The story's operator never looked, and now accepts the rest. Waiting for the keeper before the list would have passed too, but would have hidden that race.

@@ -16,7 +16,6 @@ namespace tessera::memserver {
 
 // A peer that has not proved the secret by then is dropped.
 constexpr Duration kHandshakeLimit = 10s;
-constexpr int kRestoredExit = 75;
 
 class Server {
  public:
@@ -34,17 +33,14 @@ class Server {
   // Applications are refused while more connections than this are open.
   void limit_applications(uint64_t connections) { most_connections_ = connections; }
 
-  // The hypervisor changes that word before a machine runs on from a snapshot. Call it before any thread serves.
-  void watch_generation(const volatile uint64_t* word) {
-    generation_ = word;
-    first_generation_ = word != nullptr ? *word : 0;
+  // The hypervisor changes that word before a machine runs on from a snapshot. Call this before any thread
+  // serves.
+  void watch_generation(const std::atomic<uint64_t>& word) {
+    generation_ = &word;
+    first_generation_ = word;
   }
-  // A server that has gone back ends, which makes the restore a crash. Every reply is preceded by this, and
-  // its verbs came earlier still, so none tells of memory from after a restore.
-  void end_if_restored() const {
-    std::atomic_thread_fence(std::memory_order_acquire);
-    if (generation_ != nullptr && *generation_ != first_generation_) std::_Exit(kRestoredExit);
-  }
+  // From then on the server sends nothing, which makes the restore a crash. Its host should end it.
+  bool was_restored() const { return generation_ != nullptr && *generation_ != first_generation_; }
 
   uint64_t incarnation() const { return incarnation_; }
 
@@ -62,7 +58,7 @@ class Server {
   const std::function<wire::Load()> describe_;
   const uint64_t machine_;
   const uint64_t incarnation_;
-  const volatile uint64_t* generation_ = nullptr;
+  const std::atomic<uint64_t>* generation_ = nullptr;
   uint64_t first_generation_ = 0;
   std::atomic<uint64_t> denied_ = 0;
   std::atomic<uint64_t> most_connections_ = UINT64_MAX;

@@ -54,7 +54,8 @@ Session::Next Session::turn(Workspace& workspace) {
 
 // Sends this turn's replies, or what is left of an earlier turn's.
 Session::Next Session::send(Workspace& workspace, Bytes bytes) {
-  server_.end_if_restored();
+  // After the verbs, so that no reply tells of memory from after a restore.
+  if (server_.was_restored() && !TESSERA_MUTANT(restored_server_answers)) return Next::kClose;
   const bool resuming = !unsent_.empty();
   if (resuming) bytes = Bytes(unsent_).substr(unsent_from_);
   if (!bytes.empty()) {

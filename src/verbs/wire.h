@@ -65,9 +65,18 @@ struct Proof {
 
 enum class Admission : uint64_t { kAdmitted = 0, kWrongSecret = 1, kWrongVersion = 2, kCrowded = 3 };
 
+// Whether a server would learn that its machine has been restored from a snapshot.
+enum class Restores : uint8_t {
+  kUnknown = 0,  // Its release does not say, and would not.
+  kNoHypervisor = 1,
+  kReported = 2,
+  kUnreported = 3,
+};
+
 // What a server is, and how hard it works. The counts and times run from its start.
 struct Load {
-  std::array<char, 16> release{};  // Such as "0.2.0", and then zeros.
+  std::array<char, 15> release{};  // Such as "0.2.0", and then at least one zero.
+  Restores restores = Restores::kUnknown;
   // A hash of its machine's name and of the address that it was told to listen on. It outlasts a restart.
   uint64_t host = 0;
   uint64_t uptime_ns = 0;
@@ -79,6 +88,7 @@ struct Load {
   uint64_t bytes_sent = 0;
   uint64_t denied = 0;  // Peers that had a wrong secret, or another version of this protocol.
 };
+static_assert(sizeof(Load) == 88);
 
 // Unless the peer is admitted, all else is zero and the server closes.
 struct Welcome {

@@ -39,6 +39,7 @@ void ServerProcess::build() {
                       .threads = 1,
                       .bytes_sent = bytes_sent};
   });
+  server_->watch_generation(generation_);
   start_host();
 }
 

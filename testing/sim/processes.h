@@ -61,6 +61,8 @@ class ServerProcess final : public Process {
   std::string snapshot() { return std::string(bytes_in(region())); }
   // The machine keeps its incarnation. Connections that have been used since the snapshot cannot go on.
   void go_back(const std::string& snapshot);
+  // As the hypervisor of some machines does, before they run on.
+  void report_restore() { ++generation_; }
   // Whether it is running, and has what that member of the shard had, or has been given that again.
   bool is(const Member& member, const View& view) const;
 
@@ -81,6 +83,7 @@ class ServerProcess final : public Process {
   uint64_t region_bytes_;
   Zeros region_ = new_region();
   std::map<uint64_t, uint64_t> undone_lives_;  // With the lapses that each went back to.
+  std::atomic<uint64_t> generation_ = 0;
   size_t turn_bytes_;
   uint32_t interleave_odds_;
   std::optional<memserver::Server> server_;

@@ -1,6 +1,9 @@
 // tessera-memd as a process, on real sockets.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "memd/vmclock.h"
 #include "memserver/fake_wire.h"
 #include "net/loop.h"
 #include "support/process.h"
@@ -87,6 +90,68 @@ TEST_F(MemoryServerProgram, ComesBackEmptyAsANewIncarnationOnTheSamePort) {
   connection.emplace(loop, address_of(*server));
   EXPECT_NE(connection->welcome.incarnation, first);
   EXPECT_EQ(connection->exchange(read_verb(0, 1), 2), ok(Bytes("\0", 1)));
+}
+
+// A file stands in for the device. It has the layout of struct vmclock_abi in Linux 7.0.
+class VirtualMachine : public MemoryServerProgram {
+ protected:
+  static constexpr size_t kMigrationsAt = 16;
+  static constexpr size_t kFlagsAt = 24;
+  static constexpr size_t kGenerationAt = 104;
+
+  VirtualMachine() {
+    support::write_file(device, std::string("VCLK").append(4092, '\0'));
+    set(kFlagsAt, 1 << 8);
+    set(kGenerationAt, 7);
+  }
+
+  void set(size_t offset, uint64_t value) const {
+    std::fstream file(device, std::ios::in | std::ios::out | std::ios::binary);
+    file.seekp(static_cast<std::streamoff>(offset)) << bytes_of(value);
+  }
+
+  support::Arguments watching() {
+    support::Arguments arguments = command(std::string(kSecret));
+    arguments.insert(arguments.end(), {"--vmclock", device});
+    return arguments;
+  }
+
+  const std::filesystem::path device = dir.path() / "vmclock";
+};
+
+TEST_F(VirtualMachine, AServerOutlastsAMigrationAndAnswersNobodyAfterARestore) {
+  support::Process server(watching());
+  Connection connection(loop, address_of(server));
+  EXPECT_EQ(connection.welcome.load.restores, wire::Restores::kReported);
+  set(kMigrationsAt, 1);
+  EXPECT_EQ(connection.exchange(write_verb(0, "x"), 1), ok());
+  set(kGenerationAt, 8);
+  EXPECT_THROW(connection.exchange(read_verb(0, 1), 2), std::runtime_error);
+  const support::Ran ran = server.wait();
+  EXPECT_EQ(ran.code, 3);
+  EXPECT_THAT(ran.err, HasSubstr("restored from a snapshot"));
+}
+
+TEST_F(VirtualMachine, AServerRefusesADeviceThatCountsNoRestores) {
+  const auto complaint = [&] {
+    const support::Ran ran = support::run(watching());
+    EXPECT_EQ(ran.code, 2) << ran;
+    return ran.err;
+  };
+  set(kFlagsAt, 1 << 7);
+  EXPECT_THAT(complaint(), HasSubstr("does not count"));
+  support::write_file(device, "");
+  EXPECT_THAT(complaint(), HasSubstr("does not count"));
+  std::filesystem::remove(device);
+  EXPECT_THAT(complaint(), HasSubstr("No such file"));
+}
+
+TEST_F(VirtualMachine, AServerThatWatchesNothingSaysSo) {
+  support::Arguments arguments = command(std::string(kSecret));
+  arguments.emplace_back("--no-vmclock");
+  const support::Process server(arguments);
+  EXPECT_EQ(Connection(loop, address_of(server)).welcome.load.restores,
+            memd::may_be_virtual() ? wire::Restores::kUnreported : wire::Restores::kNoHypervisor);
 }
 
 TEST_F(MemoryServerProgram, SpinsForAsLongAsItIsTold) {

@@ -3,6 +3,8 @@
 """Servers that are put back to a snapshot, clocks and all, answer nobody while the keepers are down. That
 includes a client whose clock is just as far behind, as it is on one of the restored machines.
 
+The bug is open only where the hypervisor reports no restores, as here. See restored-server-ends.py.
+
 docs/promises.md §2. In the control, the client's clock is right.
 """
 

@@ -134,12 +134,31 @@ void expect_no_old_value(Stage& stage) {
   expect(answer.status > TESSERA_ABSENT || answer.value == "new", "no get gives the old value");
 }
 
+// Each of these stories shows an open bug, unless the hypervisor reports the restore.
+template <bool kIsReported>
+void put_back_and_read(Stage& stage, const std::vector<std::string>& snapshots, bool starts_a_keeper) {
+  put_back(stage, snapshots);
+  if (starts_a_keeper) stage.add_keeper();
+  if (!kIsReported) return expect_no_old_value(stage);
+  std::ranges::for_each(stage.servers, &ServerProcess::report_restore);
+  // Each ends at its next sweep, and is started again.
+  stage.world.after(1s, [&] {
+    std::ranges::for_each(stage.servers, &Process::kill);
+    std::ranges::for_each(stage.servers, &Process::start);
+    stage.keeper().start();
+  });
+  expect_no_old_value(stage);
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
+}
+
+template <bool kIsReported>
 void all_go_back_at_once(Stage& stage) {
   ClientProcess& writer = until_snapshot(stage);
   const std::vector<std::string> snapshots = snapshots_of_all(stage);
   stage.put(writer, "gold", "new");
-  put_back(stage, snapshots);
-  expect_no_old_value(stage);
+  put_back_and_read<kIsReported>(stage, snapshots, false);
 }
 
 // The stamps of the snapshot are still new, but the reader's last poll has shown higher counts.
@@ -157,11 +176,18 @@ void all_go_back_at_once_under_a_client_that_saw_more(Stage& stage) {
   const Answer answer = stage.finish(stage.start(reader, {.key = "gold", .timeout = 500ms}));
   expect(answer.status == TESSERA_UNAVAILABLE, "the reader waits");
   stage.keeper().machine.resume();
-  stage.accept_loss();
+  // The keeper finds the servers one by one, and gives up no index that was not yet on the list. The command
+  // then says so, and the operator runs it again.
+  const uint64_t loss = stage.accept_loss();
+  const View& view = stage.view();
+  stage.await("the loss is taken up",
+              [&] { return view.stranded ? view.loss.number == loss : view.losses_accepted == loss; });
+  if (view.stranded && !view.loss.index) stage.accept_loss();
   stage.await_whole();
   stage.ledger.history.clear();
 }
 
+template <bool kIsReported>
 void all_go_back_to_after_the_last_count(Stage& stage) {
   ClientProcess& writer = until_snapshot(stage);
   stage.keeper().kill();
@@ -170,9 +196,7 @@ void all_go_back_to_after_the_last_count(Stage& stage) {
   stage.put(writer, "gold", "new");
   writer.kill();
   stage.world.run_for(3s);
-  put_back(stage, snapshots);
-  stage.add_keeper();
-  expect_no_old_value(stage);
+  put_back_and_read<kIsReported>(stage, snapshots, true);
 }
 
 // The simulator cannot restore a keeper, so what that one does afterwards is played on a twin of the stage.
@@ -187,13 +211,13 @@ std::vector<std::string> memories_under_a_restored_keeper(Stage& stage, Duration
   return snapshots_of_all(restored);
 }
 
+template <bool kIsReported>
 void all_go_back_with_their_keeper(Stage& stage) {
   const std::vector<std::string> memories = memories_under_a_restored_keeper(stage, 5s, false);
   stage.put(until_snapshot(stage), "gold", "new");
   stage.world.run_for(5s);
   stage.keeper().kill();
-  put_back(stage, memories);
-  expect_no_old_value(stage);
+  put_back_and_read<kIsReported>(stage, memories, false);
 }
 
 // A keeper that stands still from the snapshot to the restore plays one that goes back. Its connections to
@@ -293,7 +317,7 @@ std::vector<Story> receipt_stories() {
        {},
        {"one_stamp_for_all_levels"}},
       {"AllServersGoBackAtOnce",
-       all_go_back_at_once,
+       all_go_back_at_once<false>,
        {},
        {},
        "no get gives the old value"},  // snapshot-restored-at-once
@@ -302,15 +326,18 @@ std::vector<Story> receipt_stories() {
        {},
        {"polls_forget_counts"}},
       {"AllServersGoBackToAfterTheLastCount",
-       all_go_back_to_after_the_last_count,
+       all_go_back_to_after_the_last_count<false>,
        {},
        {},
        "no get gives the old value"},  // snapshot-restored-at-once
       {"AllServersGoBackWithTheirKeeper",
-       all_go_back_with_their_keeper,
+       all_go_back_with_their_keeper<false>,
        {},
        {},
        "no get gives the old value"},  // keeper-goes-back-with-its-shard
+      {"AllServersAreToldThatTheyWentBackAtOnce", all_go_back_at_once<true>, {}, {"restored_server_answers"}},
+      {"AllServersAreToldThatTheyWentBackToAfterTheLastCount", all_go_back_to_after_the_last_count<true>},
+      {"AllServersAreToldThatTheyWentBackWithTheirKeeper", all_go_back_with_their_keeper<true>},
       {"ARestoredKeeperDrawsTheSameMarks",
        a_restored_keeper_draws_the_same_marks,
        kRoomy,
