@@ -85,6 +85,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No keeper can commit to etcd, so none can replace another."}
 
+      - alert: TesseraEtcdFilling
+        expr: max by (job) (tessera_etcd_used_bytes / tessera_etcd_quota_bytes) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "etcd is over half full, as it becomes if nobody compacts it."}
+
       - alert: TesseraLogBacklog
         expr: max by (job) (tessera_shard_log_bytes / tessera_shard_log_capacity_bytes) > 0.6
         for: 20s

@@ -45,6 +45,7 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   const auto views = co_await coordinator.list(kViewPrefix);
   if (!views) status.etcd_error = coordinator.last_error();
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
+  if (views) status.etcd_usage = co_await coordinator.usage();
   co_return status;
 }
 

@@ -16,6 +16,7 @@ struct ControlStatus {
   std::optional<std::string> etcd_error;  // Why etcd takes no commit.
   bool doubted = false;                   // etcd has lost data, and has yet to be recovered.
   uint64_t spec_serial = 0;
+  std::optional<Coordinator::Usage> etcd_usage;
   std::vector<KeeperStatus> keepers;
 
   // Why a server that died now might not be failed over.

@@ -20,6 +20,19 @@ Json with_report(Json object, const Report& report) {
   return object;
 }
 
+const char* name_of(wire::Restores restores) {
+  switch (restores) {
+    case wire::Restores::kNoHypervisor:
+      return "no hypervisor";
+    case wire::Restores::kReported:
+      return "reported";
+    case wire::Restores::kUnreported:
+      return "unreported";
+    default:
+      return "unknown";
+  }
+}
+
 Json server_json(const ServerStatus& server) {
   return {{"address", server.address},
           {"rack", server.rack},
@@ -38,6 +51,7 @@ Json server_json(const ServerStatus& server) {
           {"allocated_bytes", server.allocated_bytes},
           {"clock_error_ms", server.clock_error / 1ms},
           {"release", server.release()},
+          {"restores", name_of(server.load.restores)},
           {"connections", server.load.connections}};
 }
 

@@ -139,6 +139,25 @@ std::string clocks_text(const ClusterStatus& status, const StatusExtras& extras)
   return fmt::format("{}", fmt::join(notes, "; "));
 }
 
+// Names the virtual machines whose hypervisor would not tell the server of a restore.
+std::string snapshots_text(const ClusterStatus& status) {
+  std::vector<std::string> addresses;
+  for (const ServerStatus& server : status.servers) {
+    if (server.load.restores == wire::Restores::kUnreported) addresses.push_back(server.address);
+  }
+  if (addresses.empty()) return "";
+  return "never restore these virtual machines from one, since no /dev/vmclock0 would report it: " +
+         (addresses.size() == status.servers.size() ? "all servers"
+                                                    : fmt::format("{}", fmt::join(addresses, ", ")));
+}
+
+std::string etcd_text(const StatusExtras& extras) {
+  const auto usage = extras.control ? extras.control->etcd_usage : std::nullopt;
+  if (!usage || !usage->is_filling()) return "";
+  return fmt::format("FILLING: {} of {}; set ETCD_AUTO_COMPACTION_RETENTION on its members",
+                     size_text(usage->used_bytes), size_text(usage->quota_bytes));
+}
+
 std::string state_text(const ServerStatus& server) {
   if (!server.reachable)
     return server.draining && !server.holds_data ? "drained, down" : server.silent ? "SILENT" : "DOWN";
@@ -276,6 +295,9 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
   if (const std::string clocks = clocks_text(status, extras); !clocks.empty()) {
     rows.push_back({"Clocks", clocks});
   }
+  if (const std::string etcd = etcd_text(extras); !etcd.empty()) rows.push_back({"etcd", etcd});
+  if (const std::string unsafe = snapshots_text(status); !unsafe.empty())
+    rows.push_back({"Snapshot", unsafe});
   const std::string losses = losses_text(status);
   if (losses.empty()) return table(rows);
   return table(rows) + "\nUnreadable:\n" + losses +

@@ -11,6 +11,7 @@
 #include "command/options.h"
 #include "etcd/etcd_coordinator.h"
 #include "keeperd/cluster_metrics.h"
+#include "keeperd/etcd_gauge.h"
 #include "keeperd/status_watch.h"
 #include "keeperd/thread_host.h"
 #include "metrics/endpoint.h"
@@ -39,9 +40,11 @@ std::string host_name() {
 // Answers /health and /metrics, on the endpoint's threads.
 class Monitor {
  public:
-  Monitor(net::Loop& loop, const Keeper& keeper, ClientSettings settings, const std::string& address)
+  Monitor(net::Loop& loop, const Keeper& keeper, const EtcdGauge& etcd, ClientSettings settings,
+          const std::string& address)
       : loop_(loop),
         keeper_(keeper),
+        etcd_(etcd),
         status_(std::move(settings)),
         endpoint_(
             address, [this](metrics::Page& page) { collect(page); }, [this] { return find_problem(); }) {}
@@ -74,6 +77,7 @@ class Monitor {
     page.gauge("tessera_keeper_clock_error_seconds", "How far its clock is ahead of the cluster's time.",
                std::chrono::duration<double>(now.clock_error).count());
     page.gauge("tessera_keeper_info", "Its release.", 1, {{"release", TESSERA_VERSION}});
+    etcd_.add_to(page);
     const auto cluster_health = keeper_.board().read();
     if (const auto status = cluster_health ? status_.read() : nullptr)
       add_cluster_metrics(page, *status, *cluster_health);
@@ -81,6 +85,7 @@ class Monitor {
 
   net::Loop& loop_;
   const Keeper& keeper_;
+  const EtcdGauge& etcd_;
   StatusWatch status_;
   metrics::Endpoint endpoint_;
 };
@@ -121,10 +126,12 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
   const auto slow_servers = host.spawn([&](Env& env, Coordinator& its_coordinator) {
     return watch_for_slow_servers(env, its_coordinator, host, keeper.board(), config.client);
   });
+  std::optional<EtcdGauge> etcd_gauge;
   std::optional<Monitor> monitor;
   if (!options.metrics.empty()) {
     try {
-      monitor.emplace(loop, keeper, config.client, options.metrics);
+      monitor.emplace(loop, keeper, etcd_gauge.emplace(loop, coordinator.session()), config.client,
+                      options.metrics);
     } catch (const std::runtime_error& problem) {
       cli::fail(cli::kBadInput, std::string("--metrics: ") + problem.what());
     }

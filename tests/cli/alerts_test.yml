@@ -85,3 +85,10 @@ tests:
       - {series: 'tessera_shard_live_bytes{job="tessera",shard="0"}', values: 0+10x10}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TesseraMemoryHigh",alertstate="firing"})', eval_time: 9m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_etcd_quota_bytes{job="tessera"}', values: 100+0x19}
+      - {series: 'tessera_etcd_used_bytes{job="tessera"}', values: 49+0x9 51+0x9}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TesseraEtcdFilling",alertstate="firing"})', eval_time: 16m, exp_samples: [{labels: '{}', value: 1}]}
