@@ -12,6 +12,6 @@
 
 **Cost.** If one shard has lost its index and another some keys, the refill needs `--allow-torn`, even in a cluster that has had no transaction.
 
-**What remains.** If no archiver answers, nothing tells an old copy of its folder from the folder.
+**What remains.** If no archiver answers, only [a shard that has kept its index](old-copy-refills-old-values.md) tells an old copy of its folder from the folder.
 
 **Tests.** The script, and the story `ALostTradeIsInNoFileAndItsOtherShardHasLostKeysToo`.

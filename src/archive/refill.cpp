@@ -9,6 +9,19 @@
 namespace tessera::archiver {
 namespace {
 
+bool has_lost_blocks(const View& view) {
+  return !view.awaits_restore() && view.losses_settled != view.losses_accepted && !view.is_refilled();
+}
+
+// Lost blocks held only what had left the log, and a shard that has kept its index knows up to which batch
+// that was.
+bool ends_before(PassWord saved, const View& view, const Snapshot& snapshot, const Line& line) {
+  const auto own = std::ranges::find(line.shards, view.slice(), &Line::Shard::slice);
+  return own == line.shards.end() ||
+         std::max(own->top, snapshot.shards[own - line.shards.begin()].value().last().last_whole_pass()) <
+             saved.last_batch;
+}
+
 class Inquest {
  public:
   Inquest(const Snapshot& snapshot, const Line& line, const Wish& wish)
@@ -75,23 +88,16 @@ class Inquest {
     });
   }
 
-  // Lost blocks held only what had left the log, and a shard that has kept its index knows up to which batch
-  // that was. Files that end earlier would take its lost keys back alone. Nor can they witness another
-  // shard's loss.
+  // Files that end too soon would take a shard's lost keys back alone. Nor can they witness another shard's
+  // loss.
   std::vector<uint32_t> find_outdated() const {
     std::vector<uint32_t> shards;
     for (const View& view : views_) {
-      if (view.awaits_restore() ||
-          (emptied_.empty() && (view.losses_settled == view.losses_accepted || view.is_refilled())))
-        continue;
+      if (view.awaits_restore() || (emptied_.empty() && !has_lost_blocks(view))) continue;
       const auto words = passes_.find(view.shard);
       if (words != passes_.end() && words->second.guarded == 0) continue;
       const auto saved = words != passes_.end() ? checked(words->second.saved) : std::nullopt;
-      const auto own = std::ranges::find(line_.shards, view.slice(), &Line::Shard::slice);
-      if (!saved || own == line_.shards.end() ||
-          std::max(own->top, snapshot_.shards[own - line_.shards.begin()].value().last().last_whole_pass()) <
-              saved->last_batch)
-        shards.push_back(view.shard);
+      if (!saved || ends_before(*saved, view, snapshot_, line_)) shards.push_back(view.shard);
     }
     return shards;
   }
@@ -129,6 +135,17 @@ class Inquest {
 std::vector<std::string> find_tears(const Snapshot& snapshot, const Line& line, const Wish& wish,
                                     const ForEach& for_each) {
   return Inquest(snapshot, line, wish).run(for_each);
+}
+
+std::vector<uint32_t> find_older_than_lost(const Snapshot& snapshot, const Line& line, const Wish& wish) {
+  std::vector<uint32_t> shards;
+  for (const View& view : wish.views) {
+    const auto words = wish.passes.find(view.shard);
+    const auto saved = words != wish.passes.end() ? checked(words->second.saved) : std::nullopt;
+    if (has_lost_blocks(view) && saved && ends_before(*saved, view, snapshot, line))
+      shards.push_back(view.shard);
+  }
+  return shards;
 }
 
 }  // namespace tessera::archiver

@@ -12,4 +12,8 @@ namespace tessera::archiver {
 std::vector<std::string> find_tears(const Snapshot& snapshot, const Line& line, const Wish& wish,
                                     const ForEach& for_each);
 
+// The shards whose lost blocks may have held later values than their files have. Only this tells an old copy
+// of a folder from the folder while its archiver does not answer.
+std::vector<uint32_t> find_older_than_lost(const Snapshot& snapshot, const Line& line, const Wish& wish);
+
 }  // namespace tessera::archiver

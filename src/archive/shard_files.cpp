@@ -14,9 +14,21 @@ ShardFiles::ShardFiles(Disk& disk, const Source& source, uint64_t slack_bytes)
     files_.pop_back();
   }
   if (files_.empty()) return;
-  // The last process may have died between a write and its sync.
+  if (files_.back().head.synced_bytes > kFirstBatchAt) rewrite_tail(files_.back());
   disk_.sync(files_.back().name);
   if (!files_.back().damaged) save_head(files_.back());
+}
+
+// The last process may have died between a write and its sync, or after a sync had failed. The kernel then
+// shows bytes that it writes only if it is given them again.
+void ShardFiles::rewrite_tail(const File& file) {
+  FileHead stored;
+  if (!disk_.read(file.name, 0, mutable_bytes_of(stored))) throw Refusal(file.name + " has been cut short");
+  std::vector<char> buffer;
+  for (uint64_t offset = stored.synced_bytes; offset < file.head.synced_bytes; offset += buffer.size()) {
+    if (!read_batch(disk_, file.name, offset, buffer)) throw Refusal(file.name + " has been cut short");
+    disk_.write(file.name, offset, bytes_in(buffer));
+  }
 }
 
 Receipt ShardFiles::receipt() const {

@@ -32,6 +32,7 @@ class ShardFiles {
   void distrust(uint64_t serial) { distrusted_ = std::max(distrusted_, serial); }
 
  private:
+  void rewrite_tail(const File& file);
   void begin_file(const Source& source, const BatchHeader& first);
   void save(File next, Bytes batches);
   void save_head(File& file);

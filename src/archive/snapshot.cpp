@@ -71,6 +71,8 @@ class Reading {
         continue;
       if (const auto tears = find_tears(result_, line, wish_, for_each_); !tears.empty())
         admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
+      if (const auto shards = find_older_than_lost(result_, line, wish_); !shards.empty())
+        admit_older("", fmt::format("the files of shards {} may have older values than were lost", shards));
       if (result_.time_ms < wish_.dropped_at_ms)
         admit_older("", "the copies are from before an archiver was dropped, so later writes may be missing");
       result_.was_backed_up = was_backed_up_;

@@ -34,9 +34,19 @@ class WatchedDisk final : public Disk {
   void write(const std::string& file, uint64_t offset, Bytes bytes) override {
     real_.write(file, offset, bytes);
     medium.try_emplace(file);
+    unsynced_[file].emplace_back(offset, bytes);
   }
   void truncate(const std::string& file, uint64_t size) override { real_.truncate(file, size); }
-  void sync(const std::string& file) override { medium[file] = support::read_file(real_.root() / file); }
+  void sync(const std::string& file) override {
+    std::string& kept = medium[file];
+    for (const auto& [offset, bytes] : std::exchange(unsynced_[file], {})) {
+      kept.resize(std::max(kept.size(), offset + bytes.size()));
+      bytes.copy(kept.data() + offset, bytes.size());
+    }
+    kept.resize(file_size(real_.root() / file));
+  }
+  // As Linux does, it goes on showing what was written, and never tries it again.
+  void fail_a_sync() { unsynced_.clear(); }
   void remove(const std::string& file) override {
     real_.remove(file);
     medium.erase(file);
@@ -53,6 +63,7 @@ class WatchedDisk final : public Disk {
 
  private:
   FolderDisk& real_;
+  std::map<std::string, std::vector<std::pair<uint64_t, std::string>>> unsynced_;
 };
 
 class ArchiveFiles : public testing::Test {
@@ -350,6 +361,34 @@ TEST_F(ArchiveFiles, DropABatchThatAFailedSaveLeftBeforeTheNextBase) {
   previous = last_saved;
   files.append(source, next_batch({}, BatchHeader::kBeginsBase));
   EXPECT_EQ(keys(), (Keys{{"key", "synced"}}));
+}
+
+TEST_F(ArchiveFiles, KeepABatchThatARestartConfirmsAfterItsSyncHasFailed) {
+  WatchedDisk watched(disk);
+  ShardFiles(watched, source, 0).append(source, next_batch({}, BatchHeader::kBeginsBase));
+  ShardFiles(watched, source, 0).append(source, next_batch({{"key", "old"}}, BatchHeader::kEndsBase));
+  draw_line();
+  watched.write(new_file(source, 1).name, file_size(path()), next_batch({{"key", "confirmed"}}));
+  watched.fail_a_sync();
+  EXPECT_EQ(ShardFiles(watched, source, 0).receipt().last.number, number);
+  watched.cut_power();
+  EXPECT_EQ(keys(), (Keys{{"key", "confirmed"}}));
+}
+
+TEST_F(ArchiveFiles, ThatEndBeforeWhatLostBlocksHeldAreRefused) {
+  add_base({{"key", "old"}});
+  Wish wish{.latest = true, .views = {View{}}};
+  wish.views[0].spec.geometry.shards = source.slice.roots;
+  wish.views[0].losses_accepted = 1;
+  const auto fold_up_to = [&](uint64_t batch) {
+    wish.passes[ShardId{}].saved = std::bit_cast<PassWord>(PassWord{.last_batch = batch}.word());
+  };
+  fold_up_to(number);
+  EXPECT_EQ(keys(wish), (Keys{{"key", "old"}}));
+  fold_up_to(number + 1);
+  EXPECT_THAT([&] { keys(wish); }, ThrowsMessage<Refusal>(HasSubstr("--allow-older")));
+  wish.allows_older = true;
+  EXPECT_EQ(keys(wish), (Keys{{"key", "old"}}));
 }
 
 TEST_F(ArchiveFiles, GoOnFromATailThatIsTornAnywhere) {
