@@ -51,9 +51,11 @@ uint32_t working_group(const View& view) {
                                                                                             : server->group;
 }
 
-bool is_eligible(const View& view, uint32_t member) {
+bool is_eligible(const View& view, uint32_t member) { return is_eligible(view, member, working_group(view)); }
+
+bool is_eligible(const View& view, uint32_t member, uint32_t working_group) {
   const Member* found = view.member(member);
-  return found != nullptr && is_usable_in(view, *found, working_group(view));
+  return found != nullptr && is_usable_in(view, *found, working_group);
 }
 
 uint32_t group_of_member(const View& view, uint32_t member) {

@@ -33,6 +33,8 @@ uint32_t working_group(const View& view);
 // Whether a member may take new data: it is up, in the shard's working group, and not draining. A shard that
 // cannot leave a group which is being drained as a whole goes on using that group's servers.
 bool is_eligible(const View& view, uint32_t member);
+// For loops over members. While a shard changes groups, working_group() itself looks at every one.
+bool is_eligible(const View& view, uint32_t member, uint32_t working_group);
 
 uint32_t group_of_member(const View& view, uint32_t member);
 // The members that are up, and outside the shard's working group.
