@@ -93,8 +93,10 @@ void Losses::saw_probe(std::string_view name) {
     for (ServerProcess& server : cluster_.servers) {
       if (!server.running()) continue;
       const auto draft = load<DraftWord>(&server.region()[Directory(stored.geometry()).draft(shard)]);
+      const auto published = load<EpochWord>(&server.region()[Directory::signs(shard)]);
+      // etcd may have gone on to a later epoch, from a view that the draft had long left behind.
       if (origin_in(draft).term < stored.origin.term &&
-          age_of(load<EpochWord>(&server.region()[Directory::signs(shard)])) > age_of(stored))
+          (age_of(published) > age_of(stored) || origin_in(draft).revision > stored.origin.revision))
         etcd_was_behind_ = true;
     }
   }
