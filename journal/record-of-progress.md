@@ -36,13 +36,13 @@ etcd keeps every value until it is compacted, and keepers compact only an etcd t
 
 | option | bytes for each server | verdict |
 |---|---|---|
-| The whole record | 39 or more | 3.9 to 4.1 kB a second with 40 servers, and 35 days with five. |
+| The whole record | 39 or more | 3.9 to 4.2 kB a second with 40 servers, and 35 days with five. |
 | Write less often, or record only some servers | | It widens the time in which a rollback goes unnoticed. Not built. |
 | Compact a shared etcd too | | That [erases the history of others](../tests/repros/etcd/keepers-erase-a-shared-etcds-history.py). |
 | A short hash of the id, and the count | 8 | Older keepers could not read it, and a collision would cost a sound server its data. Not built. |
 | **A whole record now and then, and the rises since** | 1 | Chosen. It has the same counts at the same times. |
 
-`etcd-fills-within-a-week` now measures 221 bytes a second with 40 servers, which is 113 days, and 158 with five, which is 158 days. Most of that is etcd's own share of each revision.
+`etcd-fills-within-a-week` now measures 221 bytes a second with 40 servers, which is 113 days, and 158 with five, which is 158 days. Most of that is etcd's own share of each revision. Part of the gain may come from the commit, which lets only one of two keepers write in a turn. The two were not measured apart.
 
 The whole record keeps its key and its form, so keepers of 0.4.0 read and write it as before. The rises name their base by its checksum, and count for nothing once such a keeper has replaced it. One older and one newer keeper were run together, and each alone after the other, and the counts rose throughout.
 While an older keeper runs, its late put can still lower the record. One that starts after only newer keepers have run finds counts that are up to a minute old.

@@ -31,6 +31,7 @@ That does not hold for frames from before the last replay, for fold notes, or fo
 A replay looks behind every first entry of the heir, and folding looks behind each one as it closes.
 
 **Cost.** One WRITE of 16 bytes for each freed chunk on each copy, and one more round in a replay. A poll that meets newly closed chunks takes one more round on each copy, with a READ of 16 bytes for each chunk, which is 29 bytes on the wire. No client waits for it.
+At 10,000 puts of 1,200 bytes a second, keepers used a median of 5.1 µs of processor time for each put with the check of every closed chunk (4.4 to 5.6), and 5.2 without (3.6 to 5.6). That is five runs of each on three busy cores, so the cost is below their noise.
 
 **A shorter chunk.** At first folding looked only behind entries that promise no frames. So it believed one that kept its nonce and gave a smaller length. The chunk was freed without its last frames, and a get gave the older value after a failover. Deleting that condition was the whole fix.
 
