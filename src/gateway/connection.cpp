@@ -102,66 +102,35 @@ Guarded::View Connection::view() {
           .never_resends = session_.never_resends};
 }
 
-void Connection::doubt_writes(Doubt doubt, Time arrived_by) {
-  window_.doubt_writes(doubt, arrived_by);
-  if (!has_next_write()) return;
-  Turn& turn = session_.channel.turn();
-  if (doubt == Doubt::kLeft) turn.take_by(arrived_by);
-  // Any flush is slow.
-  if (!turn.time() || (doubt == Doubt::kSlow && session_.job_key == UnsettledKeys::kEveryKey)) return;
-  turn.doubt(turn.hold(), *turn.time(), doubt, [this] { return keys_of_next_write(); });
-  if (window_.in_mid_command())
-    turn.hold()->release_first(window_.started_args() / resolved_->stride(next_args()));
-}
-
 // A hold may be made early, because it applies only to commands that come kPatience after its own.
 void Connection::doubt_slow_writes() {
   if (idle() && !is_next_) return;
-  doubt_writes(Doubt::kSlow, now());
-  session_.channel.turn().yield_if_stuck(window_.awaited_keys());
+  ledger_.doubt_writes(Doubt::kSlow, now());
+  ledger_.yield_if_stuck();
   wake_.soon();
 }
 
 // Its client's timeout has also run while it lay in the socket.
 void Connection::doubt_write_if_read_late() {
-  Turn& turn = session_.channel.turn();
-  if (!turn.time() || !socket_ || !std::exchange(is_arrival_undated_, false)) return;
+  if (!ledger_.has_place() || !socket_ || !std::exchange(is_arrival_undated_, false)) return;
   const Duration age = socket_->since_received();
   const Duration unread_for = age - (now() - last_arrival_);
   if (unread_for <= kLongestKernelTick) return;
   // The late bytes may be those of a later command.
-  turn.take_by(now() - age + kLongestKernelTick);
-  doubt_writes(Doubt::kSlow, now());
+  ledger_.date_back(now() - age + kLongestKernelTick);
+  ledger_.doubt_writes(Doubt::kSlow, now());
 }
 
-bool Connection::has_next_write() const {
-  if (!jobs_.empty()) return session_.job_key.has_value();
-  return is_next_ && resolved_ != nullptr && resolved_->has(Command::kWrites) && session_.authenticated &&
-         !is_queued(*resolved_) && resolved_->key_of(next_args());
-}
-
-UnsettledKeys::Keys Connection::keys_of_next_write() const {
-  if (session_.job_key) return {*session_.job_key};
-  const Args args = next_args();
-  const size_t stride = resolved_->stride(args);
-  UnsettledKeys::Keys keys(args.size() / stride);
-  for (size_t i = 0; i < keys.size(); ++i)
-    keys[i] = UnsettledKeys::key_of(*resolved_->key_of(args.from(i * stride, stride)));
-  return keys;
-}
-
+// A job that writes keeps its turn until it ends.
 void Connection::end_turn() {
-  if (session_.job_key) return;
-  Turn& turn = session_.channel.turn();
-  if (turn.hold()) window_.doubt_writes(turn.hold()->terms().bars_reads ? Doubt::kLeft : Doubt::kSlow);
-  turn.end();
+  if (jobs_.empty() || !ledger_.is_writes_turn()) ledger_.end_turn();
 }
 
 // It refuses nothing, so it need not wait for the guard's judgement.
 void Connection::note_close() {
   if (std::exchange(has_noted_close_, true)) return on_abandoned();
   const Time at = now();
-  doubt_writes(Doubt::kLeft, at - socket_->since_received());
+  ledger_.doubt_writes(Doubt::kLeft, at - socket_->since_received());
   session_.shared.closes.forget(socket_->descriptor(), session_.id);
 }
 
@@ -182,7 +151,7 @@ void Connection::on_readable() {
   if (received.bytes > 0) {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
-    session_.channel.turn().note_arrival();
+    ledger_.note_arrival();
     is_arrival_undated_ = true;
     client_waits_ = has_paused_ = false;
     active_ |= !session_.quitting;
@@ -254,7 +223,7 @@ void Connection::pump() {
   control_reading();
   guard_.after_turn();
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
-            guard_.held_bytes() + session_.channel.turn().held_bytes());
+            guard_.held_bytes() + ledger_.held_bytes());
 
   if (!may_close()) return;
   guard_.note_end();
@@ -440,10 +409,14 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   session_.starting = guard_.sending_of(&command, envelope);
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.
-  const size_t bytes = is_queued(command) || command.join == Join::kNone ? words.total_bytes() : 0;
+  const Args args = words.from(1);
+  const bool is_copied = is_queued(command) || command.join == Join::kNone || Window::is_whole(command, args);
+  const size_t bytes = is_copied ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
+  if (!ledger_.is_in_turn() && !is_queued(command))
+    ledger_.begin_turn(session_.multi.footprint_of({&command, args}));
   // Its client's timeout also runs while the guard holds it back.
-  if (session_.starting.fingerprint.writes && answered()) session_.channel.turn().take();
+  if (session_.starting.fingerprint.writes && answered()) ledger_.take_place();
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
   const bool taken =
@@ -455,7 +428,7 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
 bool Connection::start(const Command& command, const Envelope& envelope) {
   const Args args = envelope.words.from(1);
   const bool queued = is_queued(command);
-  if (!queued && command.key_of(args)) return window_.start(command, args);
+  if (!queued && !command.keys_in(args).empty()) return window_.start(command, args);
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
@@ -488,8 +461,7 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
 
 Task<> Connection::run_job(Task<> job) {
   co_await job;
-  session_.job_key.reset();
-  end_turn();
+  ledger_.end_turn();
   out_.take(lone_text_);
   wake_.soon();
 }

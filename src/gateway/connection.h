@@ -30,16 +30,11 @@ class Connection final : StreamEvents, Guarded {
   void on_writable() override;
   View view() override;
   void on_reset() override { shedding_ = true; }
-  void on_abandoned() override { doubt_writes(Doubt::kLeft, now()); }
+  void on_abandoned() override { ledger_.doubt_writes(Doubt::kLeft, now()); }
   void on_unproven_resend() override { session_.shared.unsettled.ask_all_threads(); }
 
-  // Holds the keys of the writes that are in flight or next. The client had sent them all by `arrived_by`.
-  void doubt_writes(Doubt doubt, Time arrived_by);
   void doubt_slow_writes();
   void doubt_write_if_read_late();
-  Args next_args() const { return Envelope(parser_.args(in_.bytes())).words.from(1); }
-  bool has_next_write() const;
-  UnsettledKeys::Keys keys_of_next_write() const;
   // For when the command that was being started has ended, or has given the library all of its keys.
   void end_turn();
   void note_close();
@@ -95,6 +90,7 @@ class Connection final : StreamEvents, Guarded {
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
   Buffer in_{session_.memory};
+  Ledger& ledger_ = session_.ledger;
   Output& out_ = session_.output;
   Charge held_{session_.memory};  // For all that has no charge of its own.
   size_t read_bytes_;

@@ -3,7 +3,6 @@
 
 #include "gateway/command/multi.h"
 #include "gateway/execute/channel.h"
-#include "gateway/execute/unsynced.h"
 #include "gateway/memory.h"
 #include "gateway/resp/output.h"
 #include "gateway/resp/reply.h"
@@ -13,25 +12,29 @@ namespace tessera::gateway {
 
 struct Session {
   Session(Backend& backend, Interpreter& of_thread, Guard& own_guard, Shared& all, uint64_t number)
-      : shared(all), channel(backend, all, number), interpreter(of_thread), guard(own_guard), id(number) {}
+      : shared(all),
+        ledger(backend, all, number, Charge(memory)),
+        channel(backend, all, ledger),
+        interpreter(of_thread),
+        guard(own_guard),
+        id(number) {}
 
   // The time that commands go by. It stands still during a batch. The client's may lag by a millisecond,
   // which must not show as a longer life than a key was given.
   int64_t now_ms() { return batch_time_ms ? *batch_time_ms : channel.time_ms() + 1; }
 
   Shared& shared;
+  Account memory{shared.memory};
+  Ledger ledger;
   Channel channel;
   Interpreter& interpreter;
   Guard& guard;
-  Account memory{shared.memory};
-  Unsynced unsynced{Charge(memory)};
   const uint64_t id;
   Protocol protocol = Protocol::kResp2;
   bool authenticated = shared.settings.password.empty();
   std::string name;
   Multi multi;
-  std::optional<UnsettledKeys::Key> job_key;  // The one that the job in flight may write.
-  std::optional<int64_t> batch_time_ms;       // Of the batch whose commands are running.
+  std::optional<int64_t> batch_time_ms;  // Of the batch whose commands are running.
   SessionScripts scripts{shared.scripts};
   Sending starting;             // The command that is being started, or was last.
   std::string request_id;       // Of that command, if it came with ONCE.

@@ -99,7 +99,8 @@ Task<> Worker::tend(Backend& backend) {
 Task<> Worker::probe(Backend& backend) {
   Shared uncounted{shared_.settings};
   for (;; co_await sleep_for(loop_, kBetweenProbes)) {
-    Channel channel(backend, uncounted, 0);
+    Ledger ledger(backend, uncounted, 0);
+    Channel channel(backend, uncounted, ledger);
     const Time began = loop_.now();
     const tessera_result result = co_await channel.ask(Request::get(kProbeKey));
     if (!failed(result.status)) backend.note_probe(loop_.now() - began);

@@ -13,6 +13,10 @@
 //   apart:  no transaction can hold it
 //   late:   a put ends as unknown, and is applied just before the key's next write
 //   fickle: a get that checks a version times out
+//
+// unruly_store.h selects others.
+#include "gateway/unruly_store.h"
+
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -45,6 +49,8 @@ struct Stored {
   std::string value;
   int64_t expires_at_ms = 0;
   uint64_t version = 0;
+
+  bool operator==(const Stored&) const = default;
 };
 
 struct Pending {
@@ -56,6 +62,16 @@ struct Pending {
   std::vector<tessera_entry> entries;
   std::vector<Pending> steps;
   std::vector<tessera_result> step_results;
+  bool is_stalled = false;
+  uint64_t loss_mark = 0;
+
+  std::vector<std::string> all_keys() const {
+    if (steps.empty()) return {key};
+    std::vector<std::string> keys;
+    keys.reserve(steps.size());
+    for (const Pending& step : steps) keys.push_back(step.key);
+    return keys;
+  }
 
   bool touches(const char* prefix) const {
     return key.starts_with(prefix) ||
@@ -76,8 +92,9 @@ Pending copy_of(const tessera_request& request) {
 }
 
 bool writes(const Pending& pending) {
-  if (!pending.steps.empty()) return writes(pending.steps[0]);
-  return pending.request.op != TESSERA_GET && pending.request.op != TESSERA_SCAN;
+  if (!pending.steps.empty()) return pending.request.transaction != nullptr || writes(pending.steps[0]);
+  const uint32_t op = pending.request.op;
+  return op != TESSERA_GET && op != TESSERA_SCAN && op != TESSERA_SYNC;
 }
 
 struct Data {
@@ -86,7 +103,12 @@ struct Data {
   std::map<std::string, uint64_t> marks;  // The versions of absent keys. They never expire here.
   std::set<std::pair<std::string, std::string>> spent_ids;  // With their keys.
   std::set<std::pair<std::string, std::string>> declined_ids;
-  std::map<std::string, std::string> late_puts;
+  std::map<std::string, std::optional<Stored>> late_changes;
+  bool doubts_writes = false;
+  std::optional<std::string> stalling;
+  std::set<std::string> stalled_keys;
+  size_t overtakings = 0;
+  uint64_t loss_mark = 1;
   uint64_t versions = 0;
   bool has_frozen = false;
   std::atomic<bool> released = false;
@@ -98,8 +120,44 @@ struct Data {
     keys[key] = {std::move(value), expires_at_ms, ++versions};
   }
 
+  std::optional<Stored> stored(const std::string& key) const {
+    const auto found = keys.find(key);
+    return found == keys.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  // Returns what the key had.
+  std::optional<Stored> exchange(const std::string& key, std::optional<Stored> next) {
+    std::optional<Stored> before = stored(key);
+    keys.erase(key);
+    if (next) write(key, std::move(next->value), next->expires_at_ms);
+    return before;
+  }
+
+  void note_submitted(Pending& pending) {
+    const std::scoped_lock lock(mutex);
+    pending.loss_mark = loss_mark;
+    pending.is_stalled = writes(pending) && stalling && std::ranges::count(pending.all_keys(), *stalling) > 0;
+    for (const std::string& key : pending.all_keys()) {
+      if (pending.is_stalled) stalled_keys.insert(key);
+      if (pending.value == "later") overtakings += stalled_keys.count(key);
+    }
+  }
+
+  tessera_result sync(const Pending& pending) const {
+    tessera_result result{.tag = pending.request.tag, .counter = 1, .message = "as scripted"};
+    const uint64_t mark = pending.request.cursor == UINT64_MAX ? 1 : pending.request.cursor;
+    if (!pending.key.empty() && !pending.touches("item:")) {
+      result.status = TESSERA_INVALID;
+    } else if (mark < loss_mark) {
+      result.status = TESSERA_UNKNOWN;
+      result.cursor = loss_mark;
+    }
+    return result;
+  }
+
   bool holds(const Pending& pending) {
     const std::scoped_lock lock(mutex);
+    if (pending.is_stalled && !stalled_keys.empty()) return true;
     if (pending.touches("last:") && !keys.contains("release-last")) return true;
     return (pending.touches("held:") || (pending.touches("stuck:") && writes(pending))) && !is_released();
   }
@@ -123,27 +181,46 @@ struct Data {
     }
   }
 
-  uint32_t update(const Pending& pending) {
+  // Of an update or of a transaction.
+  uint32_t run_function(const Pending& pending) {
     const tessera_request& request = pending.request;
-    const std::string& key = pending.key;
-    tessera_item item{.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
+    const std::vector<std::string> names = pending.all_keys();
+    std::vector<tessera_item> items(
+        names.size(), {.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}});
     const auto call = [&] {
-      item.latest_ms = now_ms();
-      item.earliest_ms = item.latest_ms - (pending.touches("tied:") ? kTieMs : 0);
-      return request.update(request.update_context, &item);
+      const int64_t latest_ms = now_ms();
+      std::vector<tessera_item*> pointers;
+      for (tessera_item& item : items) {
+        item.latest_ms = latest_ms;
+        item.earliest_ms = latest_ms - (pending.touches("tied:") ? kTieMs : 0);
+        pointers.push_back(&item);
+      }
+      if (request.transaction != nullptr)
+        return request.transaction(request.update_context, pointers.data(), pointers.size());
+      const tessera_action action = request.update(request.update_context, pointers[0]);
+      items[0].action = action;
+      return action;
     };
     call();
-    if (spent_ids.contains({key, pending.id})) return TESSERA_OK;
-    item = {.version = marks.contains(key) ? mark(key) : tessera_version{}};
-    if (const auto found = keys.find(key); found != keys.end())
-      item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+    const std::pair id(names[0], pending.id);
+    if (spent_ids.contains(id)) return TESSERA_OK;
+    for (size_t i = 0; i < names.size(); ++i) {
+      items[i] = {.version = marks.contains(names[i]) ? mark(names[i]) : tessera_version{}};
+      if (const auto found = keys.find(names[i]); found != keys.end())
+        items[i] = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+    }
     const tessera_action action = call();
-    if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.emplace(key, pending.id);
-    if (action == TESSERA_KEEP || action == TESSERA_DECLINE || declined_ids.contains({key, pending.id}))
+    if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.insert(id);
+    if (action == TESSERA_KEEP || action == TESSERA_DECLINE || declined_ids.contains(id))
       return TESSERA_CONFLICT;
     if (pending.touches("full:")) return TESSERA_FULL;
-    if (action == TESSERA_REMOVE) keys.erase(key);
-    if (action == TESSERA_WRITE) write(key, std::string(view_of(item.value)), item.expires_at_ms);
+    std::vector<std::string> values;  // One key's new value may point at another's old one.
+    values.reserve(items.size());
+    for (const tessera_item& item : items) values.emplace_back(view_of(item.value));
+    for (size_t i = 0; i < names.size(); ++i) {
+      if (items[i].action == TESSERA_REMOVE) keys.erase(names[i]);
+      if (items[i].action == TESSERA_WRITE) write(names[i], std::move(values[i]), items[i].expires_at_ms);
+    }
     return TESSERA_OK;
   }
 
@@ -154,13 +231,19 @@ struct Data {
       result.status = TESSERA_INVALID;
     } else if (pending.times_out()) {
       result.status = pending.touches("lost:") ? TESSERA_LOST : TESSERA_UNAVAILABLE;
+    } else if (pending.request.transaction != nullptr) {
+      const std::pair id(pending.steps[0].key, pending.id);
+      result.repeated = spent_ids.count(id);
+      result.status = run_function(pending);
+      if (result.status == TESSERA_OK && !pending.id.empty()) spent_ids.insert(id);
     } else if (pending.touches("full:") && writes(pending)) {
       result.status = TESSERA_FULL;
     } else {
       for (Pending& step : pending.steps) pending.step_results.push_back(run_on_key(step));
       result.entries = reinterpret_cast<const tessera_entry*>(pending.step_results.data());
-      if (pending.touches("doubt:") && writes(pending)) result.status = TESSERA_UNKNOWN;
     }
+    if (pending.touches("doubt:") && writes(pending) && result.status == TESSERA_OK)
+      result.status = TESSERA_UNKNOWN;
     return result;
   }
 
@@ -170,13 +253,22 @@ struct Data {
       const int64_t earliest_ms = latest_ms - (each.first.starts_with("tied:") ? kTieMs : 0);
       return each.second.expires_at_ms != 0 && each.second.expires_at_ms <= earliest_ms;
     });
-    if (pending.request.op == TESSERA_PUT && pending.touches("late:")) {
-      late_puts[pending.key] = pending.value;
-      return {.tag = pending.request.tag, .status = TESSERA_UNKNOWN, .message = "as scripted"};
+    if (pending.request.op == TESSERA_SYNC) return sync(pending);
+    if (!writes(pending)) return pending.steps.empty() ? run_on_key(pending) : transact(pending);
+    const bool is_late = doubts_writes || (pending.request.op == TESSERA_PUT && pending.touches("late:"));
+    std::map<std::string, std::optional<Stored>> before;
+    for (const std::string& key : pending.all_keys()) {
+      if (late_changes.contains(key)) exchange(key, late_changes.extract(key).mapped());
+      if (is_late) before[key] = stored(key);
     }
-    if (writes(pending) && late_puts.contains(pending.key))
-      write(pending.key, late_puts.extract(pending.key).mapped(), 0);
-    return pending.steps.empty() ? run_on_key(pending) : transact(pending);
+    tessera_result result = pending.steps.empty() ? run_on_key(pending) : transact(pending);
+    for (auto& [key, old] : before) {
+      if (stored(key) == old) continue;
+      late_changes[key] = exchange(key, std::move(old));
+      result.status = TESSERA_UNKNOWN;
+    }
+    if (pending.touches("item:") && result.status <= TESSERA_CONFLICT) result.cursor = pending.loss_mark;
+    return result;
   }
 
   tessera_result run_on_key(Pending& pending) {
@@ -186,7 +278,7 @@ struct Data {
     if (pending.times_out()) {
       result.status = pending.touches("lost:") ? TESSERA_LOST : TESSERA_UNAVAILABLE;
     } else if (pending.request.op == TESSERA_UPDATE) {
-      result.status = update(pending);
+      result.status = run_function(pending);
     } else if (result.repeated != 0) {
       return result;
     } else if (pending.touches("full:") && writes(pending)) {
@@ -236,6 +328,38 @@ std::shared_ptr<Data> shared_data() {
 
 void tessera::gateway::release_the_store() { shared_data()->released = true; }
 
+namespace tessera::gateway::store {
+namespace {
+
+auto locked(auto use) {
+  const std::shared_ptr<Data> data = shared_data();
+  const std::scoped_lock lock(data->mutex);
+  return use(*data);
+}
+
+}  // namespace
+
+void stall_writes_of(std::optional<std::string> key) {
+  locked([&](Data& data) { data.stalling = std::move(key); });
+}
+void release_writes() {
+  locked([](Data& data) { data.stalled_keys.clear(); });
+}
+size_t stalled_writes() {
+  return locked([](const Data& data) { return data.stalled_keys.size(); });
+}
+size_t overtakings() {
+  return locked([](const Data& data) { return data.overtakings; });
+}
+void doubt_writes(bool on) {
+  locked([on](Data& data) { data.doubts_writes = on; });
+}
+void accept_loss() {
+  locked([](Data& data) { ++data.loss_mark; });
+}
+
+}  // namespace tessera::gateway::store
+
 struct tessera_client {
   std::shared_ptr<Data> data = shared_data();
   tessera::net::Descriptor never_readable{::eventfd(0, EFD_CLOEXEC)};
@@ -255,6 +379,7 @@ void tessera_close(tessera_client* client) { delete client; }
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
   Pending pending = copy_of(*request);
+  client->data->note_submitted(pending);
   if (request->op == TESSERA_DELETE && pending.touches("freeze:")) client->data->freeze();
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
   if (pending.times_out() && !pending.touches("cut:")) due += request->timeout_ms * 1ms;

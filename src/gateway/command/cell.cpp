@@ -6,7 +6,7 @@ namespace tessera::gateway {
 
 void Cell::load(const tessera_item& item) {
   present_ = was_present_ = item.present != 0;
-  changed_ = was_set_ = borrowed_ = undecided_ = false;
+  changed_ = was_set_ = borrowed_ = false;
   value_ = present_ ? view_of(item.value) : Bytes();
   expires_at_ms_ = present_ ? item.expires_at_ms : 0;
   earliest_ms_ = item.earliest_ms;

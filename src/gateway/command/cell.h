@@ -37,10 +37,6 @@ class Cell {
   void persist();
   void remove();
 
-  // A script could not start. Its client will load it, and send it again with the same request id.
-  void leave_undecided() { undecided_ = true; }
-  bool is_undecided() const { return undecided_; }
-
  private:
   Bytes keep(std::string value);
 
@@ -49,7 +45,6 @@ class Cell {
   bool was_set_ = false;
   bool changed_ = false;
   bool borrowed_ = false;
-  bool undecided_ = false;
   Bytes value_;
   int64_t expires_at_ms_ = 0;
   int64_t earliest_ms_ = 0;

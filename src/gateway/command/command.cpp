@@ -12,10 +12,12 @@ size_t Command::stride(Args args) const {
   return join == Join::kOk ? 2 : 1;
 }
 
-std::optional<Bytes> Command::key_of(Args args) const {
-  if (on_keys()) return args[0];
-  const Args keys = is_script() ? keys_of_script(args) : Args();
-  return keys.empty() ? std::nullopt : std::optional(keys[0]);
+KeyList Command::find_keys(Args args) const {
+  const size_t read_only = has(kWrites) ? 0 : SIZE_MAX;
+  if (is_script()) return {keys_of_script(args), 1, read_only};
+  if (!on_keys()) return {};
+  if (join == Join::kOk && args.size() % 2 != 0) throw wrong_arity(name);
+  return {args, join == Join::kOk ? 2U : 1U, read_only};
 }
 
 Args keys_of_script(Args args) {
@@ -55,18 +57,11 @@ const Command& resolve(Args words) {
   const Command* command = find_command(words[0]);
   if (command == nullptr) throw Refusal("ERR unknown command '" + excerpt(words[0]) + "'");
   if (!command->takes(words.size())) throw wrong_arity(command->name);
-  if (command->on_keys()) {
-    const Args args = words.from(1);
-    const size_t stride = command->stride(args);
-    if (args.size() % stride != 0) throw wrong_arity(command->name);
-    for (size_t i = 0; i < args.size(); i += stride) check_key(args[i]);
-  } else if (command->is_script()) {
-    const Args keys = keys_of_script(words.from(1));
-    for (size_t i = 0; i < keys.size(); ++i) {
-      check_key(keys[i]);
-      if (keys[i] != keys[0])
-        throw Refusal("ERR a script takes one key: Tessera cannot change several keys atomically");
-    }
+  const KeyList keys = command->keys_in(words.from(1));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    check_key(keys[i]);
+    if (command->is_script() && keys[i] != keys[0])
+      throw Refusal("ERR a script takes one key: Tessera cannot change several keys atomically");
   }
   return *command;
 }
@@ -100,16 +95,34 @@ void apply(const Command& command, Args args, Cell& cell, Reply& reply) {
   }
 }
 
-void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply) {
-  if (command.join == Join::kArray) reply.array(1);
-  if (command.on_keys()) return apply(command, args, cell, reply);
+void apply_whole(const Call& call, Cells& cells, Session& session, Reply& reply) {
   try {
-    if (command.is_script()) return std::get<Script>(command.run)(args, cell, session, reply);
-    std::get<Local>(command.run)(args, session, reply);
+    run_whole(call, cells, session, reply);
   } catch (const Refusal& refusal) {
-    if (command.is_script()) cell.leave_undecided();
+    if (call.command->is_script()) cells.leave_undecided();
     reply.error(refusal.what());
   }
+}
+
+// A command that joins its replies refuses none of its keys.
+void run_whole(const Call& call, Cells& cells, Session& session, Reply& reply) {
+  const auto& [command, args] = call;
+  if (const Script* run = std::get_if<Script>(&command->run)) return (*run)(args, cells, session, reply);
+  if (const Local* run = std::get_if<Local>(&command->run)) return (*run)(args, session, reply);
+  const Join join = command->join;
+  const size_t stride = command->stride(args);
+  std::string nothing;
+  Reply dropped(nothing, reply.protocol(), 0);
+  int64_t present = 0;
+  if (join == Join::kArray) reply.array(args.size());
+  for (size_t i = 0; i < args.size(); i += stride) {
+    Cell& cell = cells[args[i]];
+    present += cell.present() ? 1 : 0;
+    std::get<OnCell>(command->run)(args.from(i, stride), cell,
+                                   join == Join::kNone || join == Join::kArray ? reply : dropped);
+  }
+  if (join == Join::kCount) reply.integer(present);
+  if (join == Join::kOk) reply.ok();
 }
 
 }  // namespace tessera::gateway

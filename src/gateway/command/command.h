@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "base/task.h"
-#include "gateway/command/cell.h"
+#include "gateway/command/cells.h"
 #include "gateway/command/refusal.h"
 #include "gateway/resp/args.h"
 #include "gateway/resp/reply.h"
@@ -15,9 +15,9 @@ namespace tessera::gateway {
 struct Session;
 
 // The kinds of command. None is given the command's name among its `args`. The first two run again after each
-// conflict, so they must change nothing but the cell.
+// conflict, so they must change nothing but the cells.
 using OnCell = void (*)(Args args, Cell& cell, Reply& reply);
-using Script = void (*)(Args args, Cell& cell, Session& session, Reply& reply);
+using Script = void (*)(Args args, Cells& cells, Session& session, Reply& reply);
 // These start when all earlier commands have been answered, and hold back later ones. A job may throw only
 // before it returns its task.
 using Local = void (*)(Args args, Session& session, Reply& reply);
@@ -29,6 +29,28 @@ enum class Join : uint8_t {
   kArray,  // Of the replies.
   kCount,  // Of the keys that were present.
   kOk,     // It takes pairs of a key and a value.
+};
+
+// The keys among a command's arguments. Those that it only reads come first.
+class KeyList {
+ public:
+  KeyList() = default;
+  KeyList(Args words, size_t stride, size_t read_only)
+      : words_(words),
+        stride_(stride),
+        size_(stride == 1 ? words.size() : words.size() / 2),
+        first_written_(std::min(read_only, size_)) {}
+
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  Bytes operator[](size_t index) const { return words_[index * stride_]; }
+  size_t first_written() const { return first_written_; }
+
+ private:
+  Args words_;
+  size_t stride_ = 1;  // 1 or 2.
+  size_t size_ = 0;
+  size_t first_written_ = 0;
 };
 
 struct Command {
@@ -61,11 +83,21 @@ struct Command {
     return arity < 0 ? std::cmp_greater_equal(words, -arity) : std::cmp_equal(words, arity);
   }
   bool on_keys() const { return std::holds_alternative<OnCell>(run); }
+  bool has_one_key() const { return std::holds_alternative<OnCell>(run) && join == Join::kNone; }
   bool is_script() const { return std::holds_alternative<Script>(run); }
-  // The first of its keys, if it has any. It must have been resolved with these arguments.
-  std::optional<Bytes> key_of(Args args) const;
+  // The number of arguments must be right. Throws a Refusal if they count their keys wrongly.
+  KeyList keys_in(Args args) const {
+    return has_one_key() ? KeyList(args.from(0, 1), 1, has(kWrites) ? 0 : 1) : find_keys(args);
+  }
+  KeyList find_keys(Args args) const;
   // How many of `args` belong to each key.
   size_t stride(Args args) const;
+};
+
+// A command with its arguments.
+struct Call {
+  const Command* command;
+  Args args;
 };
 
 constexpr Command reads(Bytes name, int arity, OnCell run, Join join = Join::kNone) {
@@ -116,7 +148,9 @@ int64_t integer_argument(Bytes word);
 
 // Runs a command on one of its keys, and replies with its refusal if it throws one.
 void apply(const Command& command, Args args, Cell& cell, Reply& reply);
-// The same for the whole of a command that MULTI may hold. If it has a key, that is the cell's.
-void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply);
+// The same for the whole of a command that MULTI may hold.
+void apply_whole(const Call& call, Cells& cells, Session& session, Reply& reply);
+// The same, but it lets the refusal pass.
+void run_whole(const Call& call, Cells& cells, Session& session, Reply& reply);
 
 }  // namespace tessera::gateway

@@ -5,12 +5,6 @@
 
 namespace tessera::gateway {
 
-// A command with its arguments.
-struct Call {
-  const Command* command;
-  Args args;
-};
-
 class CommandList {
  public:
   // It moves the arguments of earlier calls.

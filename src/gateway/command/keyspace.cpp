@@ -201,9 +201,12 @@ struct Erased {
   uint64_t loss_mark = UINT64_MAX;  // The lowest, of the archived keys.
 };
 
-Task<> erase(std::string key, Session& session, Erased& erased) {
-  const tessera_result result = co_await session.channel.ask(Request::erase(key));
-  if (result.status == TESSERA_UNKNOWN) session.channel.observe_unknown(key);
+Task<> erase(OwnedArgs key, Session& session, Erased& erased) {
+  static const Command* const kDelete = find_command("del");
+  const Footprint footprint({kDelete, key.view()});
+  const tessera_result result = co_await session.channel.ask(Request::erase(key.view()[0]), &footprint);
+  // Only a whole flush stands for one that a loss has undone, so the loss mark waits for its end.
+  session.ledger.finish(footprint, {.status = result.status});
   erased.any |= outcome_of(result.status) != Outcome::kNotApplied;
   if (failed(result.status)) erased.error = error_for(result);
   if (result.cursor != 0) erased.loss_mark = std::min(erased.loss_mark, result.cursor);
@@ -211,30 +214,27 @@ Task<> erase(std::string key, Session& session, Erased& erased) {
 
 Task<> erase_all(Session& session, Reply& reply) {
   Env& env = session.channel.env();
-  session.job_key = UnsettledKeys::kEveryKey;
-  session.channel.turn().take();
-  const Time begun_at = env.now();
-  UnsettledKeys::Hold hold(session.shared.unsettled, session.id, {UnsettledKeys::kFlushes},
-                           {.since = begun_at});
+  session.ledger.begin_flush();
   Walk walk(session, {}, Walk::Use::kWrites);
   Erased erased;
   while (erased.error.empty() && co_await walk.next()) {
     TaskGroup deletes(session.channel.env());
     for (const tessera_entry& entry : entries(walk.page())) {
-      deletes.spawn(erase(std::string(view_of(entry.key)), session, erased));
+      OwnedArgs key;
+      key.add(view_of(entry.key));
+      deletes.spawn(erase(std::move(key), session, erased));
     }
     co_await deletes.join();
   }
   const std::string& error = erased.error.empty() ? walk.error() : erased.error;
-  // An earlier flush may be its first sending, which must not go on to delete what its client stores next.
   const Time deadline = env.now() + (error.empty() ? session.shared.settings.timeout() : 0ns);
-  while (!session.shared.unsettled.admit({&UnsettledKeys::kFlushes, 1}, {session.id, begun_at})) {
+  while (!session.ledger.have_earlier_flushes_ended()) {
     if (env.now() >= deadline)
       co_return reply.error("UNKNOWN an earlier flush has not ended, and may go on to delete keys");
     co_await sleep_for(env, Channel::kRetryAfter);
   }
   if (error.empty()) {
-    if (erased.loss_mark != UINT64_MAX) session.unsynced.add({.loss_mark = erased.loss_mark});
+    if (erased.loss_mark != UINT64_MAX) session.ledger.finish_flush(erased.loss_mark);
     reply.ok();
   } else {
     session.guard.reply_with_error(session.starting, erased.any ? partly_applied(error) : error, reply);
@@ -251,14 +251,14 @@ Task<> flush(Args args, Session& session, Reply& reply) {
 }
 
 Task<> await_disks(uint32_t timeout_ms, Session& session, Reply& reply) {
-  const tessera_result result =
-      co_await session.channel.sync_writes(session.unsynced.loss_mark(), timeout_ms);
-  if (result.status == TESSERA_OK) session.unsynced.note_synced();
+  tessera_request request = session.ledger.sync_request();
+  request.timeout_ms = timeout_ms;
+  const tessera_result result = co_await session.channel.ask(request);
+  session.ledger.finish_sync(result);
   if (result.status == TESSERA_INVALID)
     co_return reply.error(
         "ERR WAITAOF cannot be used, because the last key that was written is not archived, or no key is");
   if (result.cursor != 0) {
-    session.unsynced.note_told(result.cursor);
     co_return reply.error(
         "UNKNOWN a loss has been accepted that may have undone the writes; repeat them all, or repeat yours "
         "on a new connection");

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "gateway/execute/batch.h"
+#include "gateway/execute/solo.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -18,14 +18,11 @@ constexpr const char* kOneKey =
 
 Task<> execute(Multi multi, Session& session) {
   Batch batch;
-  batch.reset(session, Batch::Form::kExec);
-  for (size_t i = 0; i < multi.queued.size(); ++i) batch.add(multi.queued[i]);
-  if (multi.watch.key) batch.watch(*multi.watch.key, multi.watch.version);
+  batch.reset(session, multi.footprint());
   Charge commands(session.memory);
   commands.set(multi.held_bytes());
   session.scripts.begin_exec();
-  if (batch.writes() && multi.key) session.job_key = UnsettledKeys::key_of(*multi.key);
-  co_await batch.execute();
+  co_await Solo::run(batch, session);
   session.scripts.end_exec(failed(batch.status()) || batch.repeated());
   if (failed(batch.status())) session.multi.interrupt(multi.watch);
   batch.retire(session.output);
@@ -60,7 +57,7 @@ void exec_refused(Args /*args*/, Session& session) {
 }
 
 Task<> note_version(std::string key, Session& session, Reply& reply) {
-  if (session.multi.watch.key) co_return reply.ok();
+  if (!session.multi.watch.versions.empty()) co_return reply.ok();
   tessera_result result = co_await session.channel.ask(Request::get(key));
   // Without a mark, a key that is created and deleted again would leave no trace.
   if (result.status == TESSERA_ABSENT) result = co_await session.channel.ask(Request::mark(key, kMarkLife));
@@ -72,8 +69,8 @@ Task<> note_version(std::string key, Session& session, Reply& reply) {
     fail_watch({}, session);
     co_return reply.error(error_for(result));
   }
-  session.multi.watch.key = std::move(key);
-  session.multi.watch.version = result.version;
+  session.multi.watch.keys.add(key);
+  session.multi.watch.versions.push_back(result.version);
   reply.ok();
 }
 
@@ -86,7 +83,8 @@ Task<> watch(Args args, Session& session, Reply& reply) {
   if (watch.left_over) watch = {};
   check_key(args[0]);
   for (size_t i = 0; i < args.size(); ++i) {
-    if (args[i] != args[0] || (watch.key && *watch.key != args[i])) throw Refusal(kOneKey);
+    if (args[i] != args[0] || (!watch.versions.empty() && watch.keys.view()[0] != args[i]))
+      throw Refusal(kOneKey);
   }
   return note_version(std::string(args[0]), session, reply);
 }
@@ -136,16 +134,26 @@ void Multi::interrupt(Watch guard) {
   watch.left_over = true;
 }
 
+Footprint Multi::footprint() const {
+  Footprint footprint;
+  for (size_t i = 0; i < queued.size(); ++i) footprint.add(queued[i]);
+  footprint.watch(watch.keys.view(), watch.versions);
+  return footprint;
+}
+
 void Multi::queue(const Command& command, Args args) {
   if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
     throw Refusal("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
-  if (const std::optional<Bytes> named = command.key_of(args)) {
+  if (const KeyList named = command.keys_in(args); !named.empty()) {
     if (command.stride(args) != args.size()) throw Refusal("ERR a command inside MULTI takes one key");
-    if (watch.left_over && watch.key && *watch.key != *named) watch = {};
-    if (const std::optional<std::string>& bound = key ? key : watch.key; bound && *bound != *named)
+    const bool is_watching_another = !watch.versions.empty() && watch.keys.view()[0] != named[0];
+    if (is_watching_another && watch.left_over) {
+      watch = {};
+    } else if (is_watching_another || (key && *key != named[0])) {
       throw Refusal(kOneKey);
-    key = *named;
+    }
+    key = named[0];
   }
   if (spoiled) return;
   queued.add(command, args);

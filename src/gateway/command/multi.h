@@ -4,13 +4,14 @@
 #include <optional>
 
 #include "gateway/command/command_list.h"
+#include "gateway/command/footprint.h"
 
 namespace tessera::gateway {
 
 struct Watch {
-  std::optional<std::string> key;  // Of a WATCH that has succeeded.
-  tessera_version version{};       // Of the key's value, or of its mark if it was absent.
-  bool failed = false;             // A WATCH has failed, so EXEC must not run.
+  OwnedArgs keys;                         // Of the WATCHes that have succeeded.
+  std::vector<tessera_version> versions;  // Of each key's value, or of its mark if it was absent.
+  bool failed = false;                    // A WATCH has failed, so EXEC must not run.
   // Its EXEC has failed, and may be sent again. A pooled connection may go on to other work instead, so a new
   // WATCH, or a transaction on another key, drops it.
   bool left_over = false;
@@ -25,7 +26,13 @@ struct Multi {
   void clear() { std::exchange(*this, {}); }
   // Ends the transaction, and keeps its guard for the next attempt.
   void interrupt(Watch guard);
-  bool is_under_way() const { return open || (watch.key && !watch.left_over); }
+  // That of an EXEC.
+  Footprint footprint() const;
+  // Of a command that is not queued.
+  Footprint footprint_of(Call call) const {
+    return open && call.command->name == "exec" ? footprint() : Footprint(call);
+  }
+  bool is_under_way() const { return open || (!watch.versions.empty() && !watch.left_over); }
   size_t held_bytes() const { return queued.bytes(); }
 
   Watch watch;

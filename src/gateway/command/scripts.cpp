@@ -21,7 +21,7 @@ std::string load(Bytes source, Session& session) {
 }
 
 template <bool BySha1, bool ReadOnly>
-void eval(Args args, Cell& cell, Session& session, Reply& reply) {
+void eval(Args args, Cells& cells, Session& session, Reply& reply) {
   const std::string sha1 = BySha1 ? sha1_argument(args[0]) : load(args[0], session);
   const auto cached = BySha1 ? session.scripts.find(sha1) : nullptr;
   // Anybody's scripts can push one out of the cache, so the rest of a transaction must not do without it.
@@ -34,7 +34,7 @@ void eval(Args args, Cell& cell, Session& session, Reply& reply) {
                            .keys = keys,
                            .arguments = args.from(2 + keys.size()),
                            .read_only = ReadOnly,
-                           .cell = cell,
+                           .cells = cells,
                            .session = session},
                           reply);
 }

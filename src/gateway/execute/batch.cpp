@@ -1,6 +1,5 @@
 #include "gateway/execute/batch.h"
 
-#include "gateway/resp/text.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -9,35 +8,45 @@ namespace {
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
 
-bool builds_on_the_value(const Call& call) {
-  for (size_t i = 2; call.command->name == "set" && i < call.args.size(); ++i) {
-    for (const Bytes option : {"ifeq", "ifne", "nx", "get"}) {
-      if (is(call.args[i], option)) return true;
-    }
-  }
-  const bool only_reads = call.command->key_of(call.args) && !call.command->has(Command::kWrites);
-  return only_reads || call.command->has(Command::kAccumulates) || call.command->has(Command::kClaims);
+size_t value_bytes(Cells::Items items) {
+  size_t bytes = 0;
+  for (const tessera_item* item : items) bytes += item->value.size;
+  return bytes;
 }
 
 }  // namespace
 
 void Batch::run_without_key(Call call, Session& session) {
   Batch batch;
-  batch.reset(session, Form::kLone);
-  batch.add(call);
-  batch.finish({.status = TESSERA_ABSENT});
+  batch.reset(session, Form::kWhole, call);
+  batch.finish({});
   batch.retire(session.output);
 }
 
-void Batch::reset(Session& session, Form form) {
+void Batch::reset(Session& session, Form form, Call call) {
+  footprint_.clear();
+  footprint_.add(call);
+  begin(session, form);
+}
+
+void Batch::reset(Session& session, const Footprint& of_exec) {
+  footprint_ = of_exec;
+  begin(session, Form::kExec);
+}
+
+void Batch::begin(Session& session, Form form) {
   session_ = &session;
   sending_ = session.starting;
   request_id_ = session.request_id;
+  footprint_.identify(request_id_);
   form_ = form;
-  writes_ = is_aborted_ = false;
-  calls_.clear();
-  key_.reset();
-  watched_.reset();
+  cells_.clear();
+  // The first key remembers the request id, and one that is only read may be left out of the archive.
+  if (!request_id_.empty() && footprint_.first_written_key()) cells_.declare(*footprint_.first_written_key());
+  footprint_.for_each_key([this](Bytes key) { cells_.declare(key); });
+  way_ = Way::kRead;
+  is_aborted_ = false;
+  changed_key_.reset();
   gave_up_ = status_ = TESSERA_OK;
   replies_.clear();
   replies_charge_ = Charge(session.memory);
@@ -53,155 +62,193 @@ void Batch::drop_replies() {
   replies_charge_.set(0);
 }
 
-void Batch::add(Call call) {
-  if (const std::optional<Bytes> key = call.command->key_of(call.args)) key_ = key;
-  writes_ |= call.command->has(Command::kWrites);
-  calls_.push_back(call);
-}
-
-void Batch::watch(Bytes key, tessera_version version) {
-  key_ = key;
-  watched_ = version;
-}
-
-Task<> Batch::execute() {
-  op_ = TESSERA_GET;
-  finish(key_ ? co_await session_->channel.ask(request()) : tessera_result{.status = TESSERA_ABSENT});
-  if (lacked_memory()) session_->channel.observe_shortage();
-}
-
 tessera_request Batch::request() {
-  tessera_request request = Request::get(*key_);
-  if ((writes_ || watched_) && !make_blind(request)) request = Request::update(*key_, &Batch::update, this);
-  if (request.op != TESSERA_GET) request.request_id = c_bytes(request_id_);
-  op_ = request.op;
+  tessera_request request = Request::get(key());
+  std::span steps(&request, 1);
+  if (key_count() > 1) {
+    steps_.clear();
+    for (size_t i = 0; i < key_count(); ++i) steps_.push_back(Request::get(key(i)));
+    steps = steps_;
+    request = {.op = TESSERA_TRANSACTION, .steps = steps.data(), .step_count = steps.size()};
+  }
+  if (!writes() && footprint_.watched_keys().empty()) return request;
+  if (make_blind(steps)) {
+    way_ = Way::kBlind;
+    is_put_ = request.op == TESSERA_PUT;
+    footprint_.note_blind();
+    return request;
+  }
+  way_ = Way::kFunction;
+  if (key_count() > 1) {
+    for (size_t i = 0; i < key_count(); ++i) steps[i] = Request::get(key(i));
+    request.transaction = &Batch::transact;
+    request.update_context = this;
+  } else {
+    request = Request::update(key(), &Batch::update, this);
+  }
+  request.request_id = c_bytes(request_id_);
   return request;
 }
 
-bool Batch::make_blind(tessera_request& request) const {
-  // Only an update can decline a request id.
-  if (form_ != Form::kLone || calls_[0].command->blind == nullptr || !request_id_.empty()) return false;
-  if (may_repeat_in_vain()) return false;  // It is refused when it runs.
-  try {
-    return calls_[0].command->blind(calls_[0].args, session_->channel.time_ms(), request);
-  } catch (const Refusal&) {
-    return false;  // The command meets it again when it runs, and replies.
+bool Batch::make_blind(std::span<tessera_request> steps) const {
+  // Only a function can decline a request id, or check a watch.
+  if (!request_id_.empty() || !footprint_.watched_keys().empty()) return false;
+  if (session_->ledger.may_repeat_in_vain(footprint_)) return false;  // It is refused when it runs.
+  for (const auto& [call, keys] : footprint_.parts()) {
+    const auto& [command, args] = call;
+    if (command->blind == nullptr) return false;
+    const size_t stride = command->stride(args);
+    const int64_t now_ms = session_->channel.time_ms();
+    for (size_t i = 0; i < keys.size(); ++i) {
+      tessera_request& step = steps[cells_.index_of(keys[i])];
+      const uint32_t earlier = std::exchange(step, Request::get(keys[i])).op;
+      try {
+        if (!command->blind(args.from(i * stride, stride), now_ms, step)) return false;
+      } catch (const Refusal&) {
+        return false;  // The command meets it again when it runs, and replies.
+      }
+      // Neither a put nor a delete does the work of both.
+      if (earlier != TESSERA_GET && earlier != step.op) return false;
+    }
   }
+  return true;
 }
 
-tessera_action Batch::update(void* self, tessera_item* item) { return static_cast<Batch*>(self)->run(*item); }
+tessera_action Batch::update(void* self, tessera_item* item) {
+  const tessera_action action = transact(self, &item, 1);
+  return action == TESSERA_WRITE ? static_cast<tessera_action>(item->action) : action;
+}
 
-tessera_action Batch::run(tessera_item& item) {
+tessera_action Batch::transact(void* self, tessera_item* const* items, size_t count) {
+  return static_cast<Batch*>(self)->run({items, count});
+}
+
+tessera_action Batch::run(Cells::Items items) {
   const auto give_up = [&](uint32_t status, const Overrun& overrun) {
     gave_up_ = status;
+    changed_key_.reset();
     session_->batch_time_ms.reset();
-    release_cell();
+    cells_.release();
     drop_replies();
     Reply reply(replies_, session_->protocol);
     session_->guard.reply_with_error(sending_, overrun.what(), reply);
     return TESSERA_KEEP;
   };
   gave_up_ = TESSERA_OK;
-  changes_key_ = false;
+  changed_key_.reset();
   if (form_ == Form::kExec) session_->scripts.begin_run();
   replies_.clear();
-  is_aborted_ = watched_ && (item.version != *watched_ || item.version == tessera_version{});
+  is_aborted_ = has_lost_watch(items);
   if (is_aborted_) {
     Reply(replies_, session_->protocol).null_array();
     return TESSERA_KEEP;
   }
-  if (may_repeat_in_vain()) return give_up(TESSERA_INVALID, Overrun(Unsynced::kNoRepeat));
+  if (way_ == Way::kFunction && session_->ledger.may_repeat_in_vain(footprint_))
+    return give_up(TESSERA_INVALID, Overrun(Unsynced::kNoRepeat));
   try {
-    run_commands(item);
+    run_commands(items);
+    if (way_ == Way::kFunction) store(items);
   } catch (const Shortage& shortage) {
     return give_up(TESSERA_UNAVAILABLE, shortage);
   } catch (const Overrun& overrun) {
     return give_up(TESSERA_INVALID, overrun);
   }
-  const tessera_action action = cell_.store(item);
-  changes_key_ = action != TESSERA_KEEP;
+  if (changed_key_) return TESSERA_WRITE;
   // The caller is told that nothing has changed, so a sending that was held up must not do better.
-  return !changes_key_ && writes_ && !cell_.is_undecided() ? TESSERA_DECLINE : action;
+  return writes() && !cells_.is_undecided() ? TESSERA_DECLINE : TESSERA_KEEP;
 }
 
-void Batch::run_commands(const tessera_item& item) {
-  cell_.load(item);
-  session_->batch_time_ms = cell_.now_ms();
-  cell_charge_ = Charge(session_->memory);
-  // The client counts a get's value itself. An update keeps its value, and writes it once more.
-  const size_t loaded_bytes = op_ == TESSERA_GET ? 0 : 2 * item.value.size;
-  Reply reply(replies_, session_->protocol, kMaxReplyBytes, &replies_charge_);
-  if (form_ == Form::kExec) reply.array(calls_.size());
+bool Batch::has_lost_watch(Cells::Items items) const {
+  const Args keys = footprint_.watched_keys();
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const tessera_version version = items[cells_.index_of(keys[i])]->version;
+    if (version != footprint_.watched_versions()[i] || version == tessera_version{}) return true;
+  }
+  return false;
+}
+
+void Batch::run_commands(Cells::Items items) {
+  // The client counts the values of an answer itself. A write keeps its values, and writes them once more.
+  cells_.load(items, session_->memory, way_ == Way::kFunction ? 2 * value_bytes(items) : 0);
+  session_->batch_time_ms = items.empty() ? session_->now_ms() : items[0]->latest_ms;
+  // The replies to a write that has been applied must not fail. They are smaller than its commands.
+  Reply reply(replies_, session_->protocol, kMaxReplyBytes, way_ == Way::kBlind ? nullptr : &replies_charge_);
+  if (form_ == Form::kExec) reply.array(footprint_.parts().size());
   session_->interpreter.renew_budget();
-  for (const auto& [command, args] : calls_) {
-    if (form_ == Form::kLone && command->on_keys()) {
-      apply(*command, args, cell_, reply);
+  for (const auto& [call, keys] : footprint_.parts()) {
+    if (form_ == Form::kOneKey && call.command->on_keys()) {
+      apply(*call.command, call.args, cells_.at(0), reply);
     } else {
-      apply_whole(*command, args, cell_, *session_, reply);
+      apply_whole(call, cells_, *session_, reply);
     }
-    if (!cell_charge_.ask(loaded_bytes + cell_.held_bytes())) throw Shortage();
+    cells_.check_memory();
     check_whole(reply);
   }
   session_->batch_time_ms.reset();
 }
 
-void Batch::release_cell() {
-  std::exchange(cell_, {});  // An assignment would leave the string its memory.
-  cell_charge_ = {};
-}
-
-// A plain write that replaces the value stands for any earlier one. Others are repeated only by the same
-// request id, or else by the same commands. One that accumulates may come again in any words, because those
-// can depend on the value that its client has read, or on whether the gateway knows its script.
-Unsynced::Write Batch::as_unsynced(uint64_t loss_mark) const {
-  if (request_id_.empty() && (watched_ || std::ranges::any_of(calls_, builds_on_the_value)))
-    return Unsynced::Write::accumulating(key(), loss_mark);
-  auto write = Unsynced::Write::of(key(), request_id_, loss_mark);
-  if (op_ != TESSERA_UPDATE || !request_id_.empty()) return write;
-  for (const auto& [command, args] : calls_) {
-    write.name_by(command->name);
-    for (size_t i = 0; i < args.size(); ++i) write.name_by(args[i]);
+void Batch::store(Cells::Items items) {
+  size_t bytes = value_bytes(items);
+  for (size_t i = 0; i < items.size(); ++i) {
+    items[i]->action = cells_.at(i).store(*items[i]);
+    if (items[i]->action != TESSERA_KEEP) changed_key_ = key(i);
+    if (items[i]->action == TESSERA_WRITE) bytes += items[i]->value.size;
   }
-  return write;
+  if (changed_key_ && items.size() > 1 && bytes > kMaxTransactionBytes)
+    throw Overrun(std::string("ERR ") + kTooLarge);
 }
 
-// A caller that repeated it until a WAITAOF succeeds would apply it without end.
-bool Batch::may_repeat_in_vain() const {
-  if (!(writes_ || watched_) || !key_ || !session_->unsynced.has_told()) return false;
-  const Unsynced::Write write = as_unsynced(0);
-  return write.accumulates && session_->unsynced.may_be_repeated(write.name);
+void Batch::run_on_answer(const tessera_result& result) {
+  const int64_t now_ms = way_ == Way::kBlind ? 0 : session_->now_ms();
+  boost::container::small_vector<tessera_item, 1> items(key_count());
+  boost::container::small_vector<tessera_item*, 1> pointers;
+  for (tessera_item& item : items) {
+    const tessera_result step = key_count() > 1 ? tessera_step_result(&result, pointers.size()) : result;
+    item.present = step.status == TESSERA_OK ? 1 : 0;
+    item.value = step.value;
+    item.expires_at_ms = step.expires_at_ms;
+    item.latest_ms = now_ms;
+    pointers.push_back(&item);
+  }
+  run({pointers.data(), pointers.size()});
+}
+
+// A transaction takes room even to delete or to hold a key, and a full cluster must serve deletes and reads.
+bool Batch::may_go_key_by_key() const {
+  if (form_ != Form::kWhole || key_count() == 1 || !request_id_.empty() || gave_up_ != TESSERA_OK)
+    return false;
+  const Join join = footprint_.parts()[0].call.command->join;
+  if (join == Join::kNone || session_->ledger.may_repeat_in_vain(footprint_)) return false;
+  return status_ == TESSERA_INVALID || (status_ == TESSERA_FULL && join != Join::kOk);
 }
 
 void Batch::finish(const tessera_result& result) {
-  if (result.cursor != 0 && !failed(result.status) && gave_up_ == TESSERA_OK &&
-      (!is_aborted_ || result.status == TESSERA_OK))
-    session_->unsynced.add(as_unsynced(result.cursor));
-  if (result.status == TESSERA_UNKNOWN) session_->channel.observe_unknown(key());
-  status_ = result.status;
-  const bool declined = result.status == TESSERA_CONFLICT && changes_key_;
-  repeated_ = declined || (result.status == TESSERA_OK && op_ != TESSERA_GET && result.repeated != 0);
+  const bool stands =
+      !failed(result.status) && (result.status == TESSERA_OK || (gave_up_ == TESSERA_OK && !is_aborted_));
+  session_->ledger.finish(footprint_, {.status = result.status,
+                                       .loss_mark = stands ? result.cursor : 0,
+                                       .changed_key = key_count() > 1 ? changed_key_ : std::nullopt});
+  status_ = result.status == TESSERA_UNKNOWN && !writes() ? TESSERA_UNAVAILABLE : result.status;
+  // A transaction names a step unless it was its function that refused. The last run may then be an old one.
+  const bool declined = status_ == TESSERA_CONFLICT && (changed_key_ || result.entry_count != 0);
+  repeated_ = declined || (status_ == TESSERA_OK && way_ == Way::kFunction && result.repeated != 0);
   Reply reply(replies_, session_->protocol);
-  if (failed(result.status)) {
+  if (failed(status_)) {
     gave_up_ = TESSERA_OK;
     replies_.clear();
-    session_->guard.reply_with_error(sending_, error_for(result), reply);
-  } else if (op_ == TESSERA_GET) {
-    tessera_item item{.present = result.status == TESSERA_OK ? 1 : 0,
-                      .value = result.value,
-                      .expires_at_ms = result.expires_at_ms,
-                      .latest_ms = session_->now_ms()};
-    run(item);
+    session_->guard.reply_with_error(sending_, error_for({.status = status_, .message = result.message}),
+                                     reply);
   } else if (repeated_) {
     // The commands may have run on some value, but nobody knows whether that run is the one that was stored.
     gave_up_ = TESSERA_OK;
     replies_.clear();
     declined ? reply.error(kDeclined) : reply.status("REPEATED");
-  } else if (op_ == TESSERA_PUT) {
-    reply.ok();
-  } else if (op_ == TESSERA_DELETE) {
-    reply.integer(result.status == TESSERA_OK ? 1 : 0);
+  } else if (way_ == Way::kBlind && form_ == Form::kOneKey) {  // It saves reading the command again.
+    is_put_ ? reply.ok() : reply.integer(status_ == TESSERA_OK ? 1 : 0);
+  } else if (way_ != Way::kFunction) {
+    run_on_answer(result);
   }
-  release_cell();
+  cells_.release();
   if (gave_up_ != TESSERA_OK) status_ = gave_up_;
 }
 

@@ -1,10 +1,9 @@
-// Some commands on one key that take effect at one instant: a lone command, or the body of a MULTI. A batch
-// makes one request of them, runs them on the value that the store shows it, and has their change stored only
-// if the key has not changed meanwhile.
+// Some commands that take effect at one instant: a lone command, or the body of a MULTI. A batch makes one
+// request of them, which is a transaction if they have several keys. It runs them on the values that the
+// store shows it, and has their changes stored only if the keys have not changed meanwhile.
 #pragma once
 
-#include "gateway/command/command_list.h"
-#include "gateway/execute/unsynced.h"
+#include "gateway/command/footprint.h"
 #include "gateway/guard/guard.h"
 #include "gateway/resp/output.h"
 
@@ -13,23 +12,25 @@ namespace tessera::gateway {
 class Batch {
  public:
   enum class Form : uint8_t {
-    kLone,  // One command.
-    kExec,  // The replies form one array, and a failure is one error.
+    kOneKey,  // One command on one of its keys. The reply may have to be joined with those for the others.
+    kWhole,   // One command on all its keys.
+    kExec,    // The replies form one array, and a failure is one error.
   };
+
+  // A transaction writes each key's old and new values again, all within one timeout.
+  static constexpr size_t kMaxTransactionBytes = 8 * kMiB;
+  static constexpr const char* kTooLarge =
+      "not applied: a write of several keys takes at most 8 MiB, with their old and new values together";
 
   // Adds the reply to the session's output.
   static void run_without_key(Call call, Session& session);
 
-  // Makes the batch empty, for the command that the session is starting.
-  void reset(Session& session, Form form);
-  // All must name the same key. The bytes that they are given must last until the next reset().
-  void add(Call call);
-  void watch(Bytes key, tessera_version version);
+  // Each makes the batch that of the command that the session is starting. The words must last until the
+  // next.
+  void reset(Session& session, Form form, Call call);
+  void reset(Session& session, const Footprint& of_exec);
 
-  // Submits the request, and waits for its result.
-  Task<> execute();
-
-  // The same in two halves, for a batch that has a key. finish() may be given a get's result again.
+  // The request lasts until the next call. finish() may be given a get's result again.
   tessera_request request();
   void finish(const tessera_result& result);
 
@@ -38,41 +39,55 @@ class Batch {
   // Whether its request id had been spent or declined. The reply then says only that.
   bool repeated() const { return repeated_; }
   bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
+  // Whether no transaction could hold its command's keys, and the command does as well on each by itself.
+  bool may_go_key_by_key() const;
   Bytes replies() const { return replies_; }
   // Moves the replies to the output, whose owner counts their memory from then on.
   void retire(Output& out);
   void drop_replies();
 
-  Bytes key() const { return *key_; }
-  bool writes() const { return writes_; }
+  const Footprint& footprint() const { return footprint_; }
+  size_t key_count() const { return cells_.size(); }
+  Bytes key(size_t index = 0) const { return cells_.key(index); }
+  bool writes() const { return footprint_.writes(); }
   bool is_guarded() const { return sending_.fingerprint.writes; }
   size_t reply_capacity() const { return replies_.capacity(); }
 
  private:
+  // How the request carries the commands out.
+  enum class Way : uint8_t {
+    kRead,      // They run on its answer.
+    kBlind,     // It has a put or a delete for each key, and their replies depend on no value.
+    kFunction,  // The library runs them.
+  };
+
   static tessera_action update(void* self, tessera_item* item);
-  bool make_blind(tessera_request& request) const;
-  tessera_action run(tessera_item& item);
-  void run_commands(const tessera_item& item);
-  void release_cell();
-  Unsynced::Write as_unsynced(uint64_t loss_mark) const;
-  bool may_repeat_in_vain() const;
+  static tessera_action transact(void* self, tessera_item* const* items, size_t count);
+
+  void begin(Session& session, Form form);
+  bool make_blind(std::span<tessera_request> steps) const;
+  tessera_action run(Cells::Items items);
+  bool has_lost_watch(Cells::Items items) const;
+  void run_commands(Cells::Items items);
+  void store(Cells::Items items);
+  void run_on_answer(const tessera_result& result);
 
   Session* session_ = nullptr;
   Sending sending_;
   std::string request_id_;
-  Form form_ = Form::kLone;
-  bool writes_ = false;
-  bool is_aborted_ = false;  // Its watched key has been written.
-  std::vector<Call> calls_;
-  std::optional<Bytes> key_;
-  std::optional<tessera_version> watched_;
-  Cell cell_;
-  Charge cell_charge_;
+  Form form_ = Form::kOneKey;
+  Footprint footprint_;
+  Cells cells_;
+  Way way_ = Way::kRead;
+  bool is_put_ = false;
+  std::vector<tessera_request> steps_;  // Of a transaction.
 
-  uint32_t op_ = TESSERA_GET;
-  uint32_t gave_up_ = TESSERA_OK;  // Why the last run ended without replies. `replies_` then has the error.
+  // Of the last run.
+  bool is_aborted_ = false;        // A watched key has been written.
+  uint32_t gave_up_ = TESSERA_OK;  // Why it ended without replies. `replies_` then has the error.
+  std::optional<Bytes> changed_key_;
+
   uint32_t status_ = TESSERA_OK;
-  bool changes_key_ = false;  // The last run asked for that.
   bool repeated_ = false;
   std::string replies_;
   Charge replies_charge_;

@@ -21,21 +21,20 @@ struct Asking final : Waiter, std::suspend_always {
 
 }  // namespace
 
-tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
+tessera_status Channel::submit(tessera_request& request, Waiter& waiter, const Footprint* footprint) {
   const Duration waited = busy_since_ ? env().now() - *busy_since_ : 0ns;
   if (waited >= shared_.settings.timeout()) shed();
   if (shedding_) return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
   const uint32_t left_ms = shared_.settings.timeout_ms - static_cast<uint32_t>(waited / 1ms);
   const bool has_timeout = request.op == TESSERA_SYNC || request.timeout_ms != 0;
   request.timeout_ms = has_timeout ? std::min(request.timeout_ms, left_ms) : left_ms;
-  const tessera_request& last = request.step_count > 0 ? request.steps[request.step_count - 1] : request;
-  if (last.op == TESSERA_PUT || last.op == TESSERA_DELETE || last.op == TESSERA_UPDATE)
-    last_written_ = view_of(last.key);
-  const Turn::Admission admission = turn_.admit(request, busy_since_.value_or(Time::max()));
-  if (admission == Turn::Admission::kOvertaken)
+  const Time first_tried_at = busy_since_.value_or(Time::max());
+  const Ledger::Admission admission = footprint != nullptr ? ledger_.admit(*footprint, first_tried_at)
+                                                           : ledger_.admit(request, first_tried_at);
+  if (admission == Ledger::Admission::kOvertaken)
     return refuse(TESSERA_UNAVAILABLE, "while it waited for one of its keys, a later command wrote another");
   const tessera_status status =
-      admission == Turn::Admission::kLater ? TESSERA_BUSY : backend_.submit(request, waiter);
+      admission == Ledger::Admission::kLater ? TESSERA_BUSY : backend_.submit(request, waiter);
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
     return status;
@@ -60,12 +59,12 @@ void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (slow || is_temporary(result.status)) shed();
 }
 
-Task<tessera_result> Channel::ask(tessera_request request) {
+Task<tessera_result> Channel::ask(tessera_request request, const Footprint* footprint) {
   const Time started = env().now();
   Asking asking;
   tessera_status status = TESSERA_OK;
   Timer wake(env(), [&asking] { asking.asker.resume(); });
-  while ((status = submit(request, asking)) == TESSERA_BUSY) {
+  while ((status = submit(request, asking, footprint)) == TESSERA_BUSY) {
     await_room(wake);
     co_await asking;
   }
@@ -73,14 +72,6 @@ Task<tessera_result> Channel::ask(tessera_request request) {
   co_await asking;
   observe(asking.result, started);
   co_return asking.result;
-}
-
-Task<tessera_result> Channel::sync_writes(uint64_t loss_mark, uint32_t timeout_ms) {
-  return ask({.op = TESSERA_SYNC,
-              .key = {last_written_.data(), last_written_.size()},
-              .cursor = loss_mark,
-              .count = 1,
-              .timeout_ms = timeout_ms});
 }
 
 void Channel::shed() {

@@ -16,8 +16,8 @@ class RedisOrder final : public Order {
     // Confirming starts when nothing is in flight, so steady reads must not keep joining those that wait for
     // it.
     if (!command.has(Command::kWrites)) return !latest.batch.writes() && !queue.front()->done && !rereading_;
-    return latest.batch.writes() && latest.whole && command.stride(args) == args.size() &&
-           latest.batch.key() == command.key_of(args);
+    const KeyList keys = command.keys_in(args);
+    return latest.batch.writes() && latest.whole && keys.size() == 1 && latest.batch.key() == keys[0];
   }
 
   Admission admit(Operation& operation, tessera_request& request, const Operations& queue) override {

@@ -2,18 +2,12 @@
 
 #include <algorithm>
 
-#include "tessera/tessera.hpp"
-
 namespace tessera::gateway {
 namespace {
 
 constexpr Duration kStuckAfter = 5 * Turn::kPatience;
 // If ordinary writes counted as slow, those of a busy key would come faster than they could take turns.
 constexpr int kRoundTripsOfABusyKey = 32;
-
-bool changes_key(const tessera_request& step) {
-  return step.op == TESSERA_PUT || step.op == TESSERA_DELETE || step.op == TESSERA_UPDATE;
-}
 
 }  // namespace
 
@@ -27,25 +21,20 @@ bool Turn::take() {
   return true;
 }
 
-Turn::Admission Turn::admit(const tessera_request& request, Time first_tried_at) {
-  // The walk of a flush must find the keys that earlier writes may yet store.
-  if (request.op == TESSERA_SCAN && has_looked_ && !has_begun_) {
-    has_begun_ = take() && !shared_.unsettled.holds_any_before(*time_);
-    if (!has_begun_) return Admission::kLater;
-  }
-  if (request.op == TESSERA_SCAN || request.op == TESSERA_SYNC) return Admission::kGranted;
-  const auto steps =
-      request.step_count > 0 ? std::span(request.steps, request.step_count) : std::span(&request, 1);
-  const bool is_write = std::ranges::any_of(steps, changes_key);
-  if (is_write) {
+Turn::Admission Turn::admit_flush() {
+  has_begun_ = has_begun_ || (take() && !shared_.unsettled.holds_any_before(*time_));
+  return has_begun_ ? Admission::kGranted : Admission::kLater;
+}
+
+Turn::Admission Turn::admit(bool writes, Time first_tried_at,
+                            const std::function<UnsettledKeys::Keys()>& keys) {
+  if (writes) {
     if (!take()) return Admission::kLater;
     has_begun_ = true;
     if (hold_ && !hold_->stand_firm()) return Admission::kOvertaken;
   }
   if (shared_.unsettled.empty()) return Admission::kGranted;
-  UnsettledKeys::Keys keys;
-  for (const tessera_request& step : steps) keys.push_back(UnsettledKeys::key_of(view_of(step.key)));
-  return shared_.unsettled.admit(keys, {connection_, time_.value_or(first_tried_at), is_write})
+  return shared_.unsettled.admit(keys(), {connection_, time_.value_or(first_tried_at), writes})
              ? Admission::kGranted
              : Admission::kLater;
 }
@@ -70,7 +59,7 @@ void Turn::doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doub
 }
 
 void Turn::yield_if_stuck(const UnsettledKeys::Keys& awaited) {
-  if (hold_ && hold_->key_count() > 1 && !has_begun_ && backend_.env().now() >= *time_ + kStuckAfter)
+  if (hold_ && hold_->has_several_keys() && !has_begun_ && backend_.env().now() >= *time_ + kStuckAfter)
     hold_->yield_all_but(awaited);
 }
 

@@ -33,7 +33,9 @@ class Turn {
   const std::optional<Time>& time() const { return time_; }
   // For a client that has left. The command had reached this machine by then, whenever it was read.
   void take_by(Time arrived_at) { time_ = std::min(time_.value_or(arrived_at), arrived_at); }
-  Admission admit(const tessera_request& request, Time first_tried_at);
+  Admission admit(bool writes, Time first_tried_at, const std::function<UnsettledKeys::Keys()>& keys);
+  // The walk of a flush must find the keys that earlier writes may yet store.
+  Admission admit_flush();
   void end();
 
   std::optional<UnsettledKeys::Hold>& hold() { return hold_; }

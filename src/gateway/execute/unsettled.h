@@ -46,7 +46,7 @@ class UnsettledKeys {
     ~Hold();
 
     const Terms& terms() const { return terms_; }
-    size_t key_count() const { return keys_.size(); }
+    bool has_several_keys() const { return keys_.front().first != keys_.back().first; }
     size_t held_bytes() const { return std::span(keys_).size_bytes(); }
     // Takes on whichever of the terms are stricter.
     void tighten(Terms terms);

@@ -60,15 +60,32 @@ bool Window::has_room() const {
          command_bytes_ + reply_bytes_ + fetching_ * expected_value_bytes_ < kWindowBytes;
 }
 
+bool Window::is_whole(const Command& command, Args args) {
+  const size_t keys = command.keys_in(args).size();
+  if (keys <= 1 || command.join == Join::kNone) return keys > 1;
+  return keys <= TESSERA_MAX_TRANSACTION_KEYS && args.total_bytes() <= Batch::kMaxTransactionBytes;
+}
+
 bool Window::start(const Command& command, Args args) {
-  if (SeveralKeys::takes(command, args)) {
-    if (!several_keys_ && !queue_.empty()) return false;
-    if (!several_keys_) several_keys_.emplace(command, session_, wake_);
-    const SeveralKeys::Progress progress = several_keys_->advance(args);
-    const bool is_answered = progress == SeveralKeys::Progress::kAnswered;
-    if (is_answered || !several_keys_->has_begun()) several_keys_.reset();
-    if (progress != SeveralKeys::Progress::kUnfit) return is_answered;
+  const bool is_taken =
+      is_whole(command, args) ? start_whole(command, args) : start_key_by_key(command, args);
+  if (is_taken) whole_.reset();
+  return is_taken;
+}
+
+bool Window::start_whole(const Command& command, Args args) {
+  if (!whole_ && !queue_.empty()) return false;
+  if (!whole_) whole_ = std::make_unique<Whole>(Call{&command, args}, session_, wake_);
+  if (!whole_->solo.advance()) {
+    if (!whole_->solo.has_begun()) whole_.reset();
+    return false;
   }
+  if (whole_->batch.may_go_key_by_key()) return start_key_by_key(command, args);
+  whole_->batch.retire(session_.output);
+  return true;
+}
+
+bool Window::start_key_by_key(const Command& command, Args args) {
   if (next_arg_ == 0 && !queue_.empty() && !order_->may_overlap(command, args, queue_)) return false;
   // An earlier EVAL loads its script only when its key has arrived.
   if (!queue_.empty() && lacks_script(command, args, session_)) return false;
@@ -78,7 +95,6 @@ bool Window::start(const Command& command, Args args) {
       return false;
   }
   next_arg_ = 0;
-  several_keys_.reset();
   return true;
 }
 
@@ -89,8 +105,7 @@ bool Window::start_key(const Command& command, Args args, bool last) {
   operation->last = last;
   operation->whole = last && next_arg_ == 0;
   operation->args.assign(args);
-  operation->batch.reset(session_, Batch::Form::kLone);
-  operation->batch.add({&command, operation->args.view()});
+  operation->batch.reset(session_, Batch::Form::kOneKey, {&command, operation->args.view()});
   operation->arrival = arrival_;
   operation->follower = nullptr;
   tessera_request request = operation->batch.request();
@@ -98,14 +113,15 @@ bool Window::start_key(const Command& command, Args args, bool last) {
 
   const auto [may_start, leader] = order_->admit(*operation, request, queue_);
   tessera_status status = TESSERA_OK;
-  if (may_start && leader == nullptr) status = session_.channel.submit(request, *operation);
+  const Footprint& footprint = operation->batch.footprint();
+  if (may_start && leader == nullptr) status = session_.channel.submit(request, *operation, &footprint);
   if (status == TESSERA_BUSY) session_.channel.await_room(wake_);
   if (!may_start || status == TESSERA_BUSY) {
     spares.give_back(std::move(operation));
     return false;
   }
   if (leader != nullptr) leader->follower = operation.get();
-  operation->turn = session_.channel.turn().time().value_or(woken_at_);
+  if (footprint.writes()) session_.ledger.follow(operation->flight, footprint);
   operation->reply_bytes = 0;
   writes_ += next_arg_ == 0 && operation->batch.is_guarded() ? 1 : 0;
   command_bytes_ += operation->args.bytes();
@@ -129,15 +145,6 @@ bool Window::read_again(Operation& operation) {
   return true;
 }
 
-void Window::doubt_writes(Doubt doubt, Time arrived_by) {
-  for (const std::unique_ptr<Operation>& operation : queue_) {
-    if (operation->done || !operation->batch.writes()) continue;
-    session_.channel.turn().doubt(operation->hold, std::min(operation->turn, arrived_by), doubt, [&] {
-      return UnsettledKeys::Keys{UnsettledKeys::key_of(operation->batch.key())};
-    });
-  }
-}
-
 void Window::note_running(Operation& operation) {
   operation.done = false;
   operation.submitted_at = woken_at_;
@@ -148,7 +155,7 @@ void Window::note_running(Operation& operation) {
 
 void Window::finish(Operation& operation, const tessera_result& result) {
   if (order_->on_result(operation, result)) operation.batch.finish(result);
-  operation.hold.reset();
+  operation.flight.end();
   operation.done = true;
   --running_;
   const size_t reply_bytes = operation.batch.replies().size();

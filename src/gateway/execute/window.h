@@ -8,8 +8,8 @@
 #include "gateway/execute/backend.h"
 #include "gateway/execute/batch.h"
 #include "gateway/execute/joined_reply.h"
-#include "gateway/execute/several_keys.h"
-#include "gateway/execute/turn.h"
+#include "gateway/execute/ledger.h"
+#include "gateway/execute/solo.h"
 
 namespace tessera::gateway {
 
@@ -28,8 +28,7 @@ struct Operation final : Waiter {
   bool done = false;
   bool put_off = false;  // A read whose answer had no room. It is asked again when its turn has come.
   bool fetches = false;
-  Time turn;  // Of a write.
-  std::optional<UnsettledKeys::Hold> hold;
+  Ledger::Flight flight;
   size_t reply_bytes = 0;
 
   // For RedisOrder.
@@ -80,23 +79,17 @@ class Window {
   // `wake` is armed when there is something to retire.
   Window(Session& session, Timer& wake);
 
+  // Whether the command is tried on all its keys at one instant, and not key by key.
+  static bool is_whole(const Command& command, Args args);
+
   // Starts a command on keys. If it returns false, call it again after the next wake.
   bool start(const Command& command, Args args);
   // Whether start() has begun a command and has not taken it yet. It must then be given that command again.
-  bool in_mid_command() const { return next_arg_ > 0 || several_keys_; }
-  // Of that command. Those keys are in flight, or done.
-  size_t started_args() const { return next_arg_; }
+  bool in_mid_command() const { return next_arg_ > 0 || whole_; }
   // Moves the replies that are due to `out`. Call it first after each wake.
   void retire(Output& out);
   // Asks whether a read's key has changed. Returns false if that has to wait for the next wake.
   bool read_again(Operation& operation);
-
-  // Holds later commands on the keys of the writes in flight back, until those have ended.
-  void doubt_writes(Doubt doubt, Time arrived_by = Time::max());
-  // Those keys of a write that has yet to begin for which the store has not answered.
-  UnsettledKeys::Keys awaited_keys() const {
-    return several_keys_ ? several_keys_->awaited_keys() : UnsettledKeys::Keys();
-  }
 
   // The connection has received more bytes.
   void note_arrival() { ++arrival_; }
@@ -105,14 +98,27 @@ class Window {
 
   bool empty() const { return queue_.empty(); }
   size_t unanswered_writes() const {
-    return writes_ + (several_keys_ && next_arg_ == 0 && several_keys_->is_guarded() ? 1 : 0);
+    return writes_ + (whole_ && next_arg_ == 0 && whole_->batch.is_guarded() ? 1 : 0);
   }
   // Of the commands. Each batch has a charge for its replies.
-  size_t held_bytes() const { return command_bytes_; }
+  size_t held_bytes() const { return command_bytes_ + (whole_ ? whole_->args.bytes() : 0); }
 
  private:
   friend struct Operation;
 
+  // A command on all its keys. It runs alone.
+  struct Whole {
+    Whole(Call call, Session& session, Timer& wake) : args(call.args), solo(batch, session, wake) {
+      batch.reset(session, Batch::Form::kWhole, {call.command, args.view()});
+    }
+
+    const OwnedArgs args;
+    Batch batch;
+    Solo solo;
+  };
+
+  bool start_whole(const Command& command, Args args);
+  bool start_key_by_key(const Command& command, Args args);
   bool has_room() const;
   bool start_key(const Command& command, Args args, bool last);
   void note_running(Operation& operation);
@@ -124,8 +130,8 @@ class Window {
   Timer& wake_;
   std::unique_ptr<Order> order_;
   Operations queue_;
-  size_t next_arg_ = 0;                      // Of a command that is partly started.
-  std::optional<SeveralKeys> several_keys_;  // It runs alone.
+  size_t next_arg_ = 0;  // Of a command that is partly started.
+  std::unique_ptr<Whole> whole_;
   JoinedReply joined_;
   size_t writes_ = 0;  // Guarded commands, however many keys each has.
   size_t running_ = 0;

@@ -127,7 +127,7 @@ void Interpreter::run(const Invocation& invocation, Reply& reply) {
   read_only_ = invocation.read_only || header_of(invocation.source).find("no-writes") != Bytes::npos;
   protocol_ = Protocol::kResp2;
   settings_ = {.dice = seeds_.next()};
-  const Cell before = invocation.cell;
+  Cells::Contents before = invocation.cells.contents();
   bool raised = false;
   std::string error;
   in_sandbox([&](lua_State* state) {
@@ -139,7 +139,7 @@ void Interpreter::run(const Invocation& invocation, Reply& reply) {
   });
   if (!error.empty()) throw Refusal(error);
   // Every error of the gateway's says that its command was not applied.
-  if (raised) invocation.cell = before;
+  if (raised) invocation.cells.restore(std::move(before));
   trim();
 }
 
@@ -197,10 +197,9 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
   const Args keys = invocation_->keys;
   if (command.on_keys() && (keys.empty() || args[0] != keys[0] || command.stride(args) != args.size()))
     throw Overrun("ERR a script may use only the one key that it is given in KEYS, and nothing was applied");
-  if (!command.on_keys()) return std::get<Local>(command.run)(args, invocation_->session, reply);
-  if (command.join == Join::kArray) reply.array(1);
-  std::get<OnCell>(command.run)(args, invocation_->cell, reply);
-  invocation_->cell.own_value();
+  Cells& cells = invocation_->cells;
+  run_whole({&command, args}, cells, invocation_->session, reply);
+  if (command.on_keys()) cells[args[0]].own_value();
 }
 
 int Interpreter::choose_protocol(lua_State* state) {

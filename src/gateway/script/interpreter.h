@@ -27,7 +27,7 @@ class Interpreter {
     Args keys;  // They are all the same.
     Args arguments;
     bool read_only = false;
-    Cell& cell;  // Of the key, if there is one.
+    Cells& cells;  // They have those keys.
     Session& session;
   };
 
@@ -40,7 +40,7 @@ class Interpreter {
   // Throws a Refusal if the script does not compile, and an Overrun if that passes a limit.
   void compile(Bytes sha1, Bytes source);
   // The same, and then runs it. It must have compiled before, in any thread. If it raises an error, that is
-  // the reply, and the cell is as it was.
+  // the reply, and the cells are as they were.
   void run(const Invocation& invocation, Reply& reply);
 
  private:

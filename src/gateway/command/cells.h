@@ -1,0 +1,70 @@
+// The keys that a batch of commands works on, each once.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <span>
+
+#include "base/check.h"
+#include "gateway/command/cell.h"
+#include "gateway/command/refusal.h"
+
+namespace tessera::gateway {
+
+class Cells {
+ public:
+  using Items = std::span<tessera_item* const>;
+  using Contents = boost::container::small_vector<Cell, 1>;
+
+  // Adds a key unless it is there. Its bytes must last until clear().
+  void declare(Bytes key) {
+    if (index_of(key) == size()) keys_.push_back(key);
+  }
+  void clear() { keys_.clear(); }
+  size_t size() const { return keys_.size(); }
+  Bytes key(size_t index) const { return keys_[index]; }
+  size_t index_of(Bytes key) const { return std::ranges::find(keys_, key) - keys_.begin(); }
+
+  // Begins a run of commands, with an item for each key. The cells' memory counts on the account, with
+  // `loaded_bytes` for the values that they point at.
+  void load(Items items, Account& account, size_t loaded_bytes) {
+    cells_.resize(items.size());
+    for (size_t i = 0; i < items.size(); ++i) cells_[i].load(*items[i]);
+    charge_ = Charge(account);
+    loaded_bytes_ = loaded_bytes;
+    undecided_ = false;
+  }
+  void release() {
+    cells_.clear();
+    charge_ = {};
+  }
+
+  Cell& at(size_t index) { return cells_[index]; }
+  Cell& operator[](Bytes key) {
+    const size_t index = index_of(key);
+    TESSERA_CHECK(index < cells_.size(), "a command used a key that its entry in the table does not name");
+    return cells_[index];
+  }
+  const Contents& contents() const { return cells_; }
+  void restore(Contents earlier) { cells_ = std::move(earlier); }
+
+  // Throws a Shortage if the cells have outgrown the gateway's memory.
+  void check_memory() {
+    size_t bytes = loaded_bytes_;
+    for (const Cell& cell : cells_) bytes += cell.held_bytes();
+    if (!charge_.ask(bytes)) throw Shortage();
+  }
+
+  // A script could not start. Its client will load it, and send it again with the same request id.
+  void leave_undecided() { undecided_ = true; }
+  bool is_undecided() const { return undecided_; }
+
+ private:
+  boost::container::small_vector<Bytes, 1> keys_;
+  Contents cells_;
+  size_t loaded_bytes_ = 0;
+  Charge charge_;
+  bool undecided_ = false;
+};
+
+}  // namespace tessera::gateway
