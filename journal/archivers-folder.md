@@ -27,7 +27,7 @@ Nothing in an empty folder tells a new disk from the mount point of a missing on
 | Let `tessera archive --to` mark the folders. | It needs no new step. But it is run again after a power cut, which is when a disk fails to mount. |
 | **A command that is run once, `tessera init-archive DIR`.** | Chosen. |
 
-A folder that has a cluster's folder needs no mark. So earlier archives open as they are, and `up --archive` needs no step: it starts its archivers after it has judged the copies and made the cluster's folders.
+A folder that has a cluster's folder needs no mark. So earlier archives open as they are, and `up --archive` needs no step: it starts its archivers after it has judged the copies and made the cluster's folders. `tessera start` marks the folder of an archiver that the local cluster has never had.
 
 ## What remains
 

@@ -71,7 +71,7 @@ class Reading {
         continue;
       if (const auto tears = find_tears(result_, line, wish_, for_each_); !tears.empty())
         admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
-      if (const auto shards = find_older_than_lost(result_, line, wish_); !shards.empty())
+      if (const auto shards = find_older_than_lost(result_, line, wish_); !shards.empty() && !has_live_copy())
         admit_older("", fmt::format("the files of shards {} may have older values than were lost", shards));
       if (result_.time_ms < wish_.dropped_at_ms)
         admit_older("", "the copies are from before an archiver was dropped, so later writes may be missing");
@@ -84,6 +84,13 @@ class Reading {
 
  private:
   bool is_past() const { return wish_.until_ms != UINT64_MAX; }
+
+  // A listed archiver's own files may lag, but only by what no sync has covered.
+  bool has_live_copy() const {
+    return std::ranges::any_of(copies_, [&](const Copy& copy) {
+      return !copy.line.shards.empty() && std::ranges::count(wish_.listed, copy.at.name) != 0;
+    });
+  }
 
   void note(const std::string& disk, const std::string& trouble) {
     const std::scoped_lock held(mutex_);

@@ -1,6 +1,9 @@
 // Commands that run a whole cluster on this machine.
 #include <fmt/format.h>
 
+#include <regex>
+
+#include "backup/folder_disk.h"
 #include "cli/admin.h"
 #include "cli/commands.h"
 #include "cli/local_archive.h"
@@ -142,6 +145,9 @@ void start(const Options& options) {
   require_cluster_in(options.dir);
   ClusterDir dir(options.dir);
   net::catch_stop_signals();
+  // A new archiver has no files that a missing disk could hide.
+  if (std::regex_match(options.node, std::regex(R"(archiver-\d+)")) && !dir.has_launched(options.node))
+    backup::mark_for_archiver(dir.archive_path() / options.node);
   const std::string address = dir.launch(options.node);
   try {
     await(options.node + " to listen", [&] { return dir.ready(options.node); });

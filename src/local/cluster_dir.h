@@ -41,6 +41,7 @@ class ClusterDir {
   std::filesystem::path config_path() const { return path_ / "cluster.toml"; }
   std::filesystem::path archive_path() const { return path_ / "archive"; }
   bool holds_cluster() const;
+  bool has_launched(const std::string& node) const { return std::filesystem::exists(record_path(node)); }
 
   // Replaces the files of a cluster that has ended with those of a new one, and fills in the servers'
   // addresses. Throws std::invalid_argument if a cluster runs here, or if other files would be overwritten.

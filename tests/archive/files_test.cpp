@@ -387,6 +387,9 @@ TEST_F(ArchiveFiles, ThatEndBeforeWhatLostBlocksHeldAreRefused) {
   EXPECT_EQ(keys(wish), (Keys{{"key", "old"}}));
   fold_up_to(number + 1);
   EXPECT_THAT([&] { keys(wish); }, ThrowsMessage<Refusal>(HasSubstr("--allow-older")));
+  wish.listed = {"it"};  // The archiver itself answers.
+  EXPECT_EQ(keys(wish), (Keys{{"key", "old"}}));
+  wish.listed.clear();
   wish.allows_older = true;
   EXPECT_EQ(keys(wish), (Keys{{"key", "old"}}));
 }
