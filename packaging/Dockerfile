@@ -1,6 +1,6 @@
 # One image for memory servers, keepers, gateways, archivers, the commands and etcd. In a checkout:
 #
-#   docker build -f packaging/Dockerfile -t tessera:0.4.0 .
+#   docker build -f packaging/Dockerfile -t tessera:0.5.0 .
 FROM debian:12-slim AS build
 COPY . /tessera
 RUN /tessera/run deb

@@ -59,7 +59,7 @@ spec:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: memd}}}
       containers:
         - name: memd
-          image: tessera:0.4.0
+          image: tessera:0.5.0
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
           command: [tessera-memd, "--listen=0.0.0.0:7100", --memory=8GiB, --prefault, --secret-file=/etc/tessera/secret]
@@ -99,7 +99,7 @@ spec:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: keeper}}}
       containers:
         - name: keeper
-          image: tessera:0.4.0
+          image: tessera:0.5.0
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           command: [tessera, keeper, "--metrics=0.0.0.0:7101"]
           ports: [{name: metrics, containerPort: 7101}]
@@ -138,7 +138,7 @@ spec:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: gateway}}}
       containers:
         - name: gateway
-          image: tessera:0.4.0
+          image: tessera:0.5.0
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           command: [tessera, gateway, --bind=0.0.0.0, --password-file=/etc/tessera/password, "--metrics=0.0.0.0:7102"]
           ports: [{name: metrics, containerPort: 7102}]
@@ -189,7 +189,7 @@ spec:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: etcd}}}
       containers:
         - name: etcd
-          image: tessera:0.4.0
+          image: tessera:0.5.0
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
           command:
