@@ -1,4 +1,4 @@
-"""Programs of an earlier commit, for the scripts about upgrades."""
+"""Programs of an earlier commit, for the scripts about upgrades. Release 0.4.0 is commit 209b6c9d."""
 
 import os
 import re

@@ -26,6 +26,23 @@ def restart(cluster, *nodes):
         cluster.boot(node)
 
 
+def roll(cluster: ByHand, release: Path, *nodes: str) -> None:
+    """Installs that release, and restarts the nodes one by one."""
+    install(cluster, release)
+    for node in nodes:
+        cluster.processes[node].terminate()
+        cluster.processes[node].wait()
+        cluster.boot(node)
+        cluster.wait_whole(60)
+
+
+def leave_format_3(cluster: ByHand, last: Path, new: Path) -> None:
+    """Takes a cluster of 0.3.1 through `last`, which is 0.4.0, to this release. No client may be running."""
+    roll(cluster, last, *cluster.keepers)
+    until(lambda: cluster.run("upgrade", timeout_s=60).returncode == 0, 120, "0.4.0 turns format 4 on")
+    roll(cluster, new, *cluster.keepers)
+
+
 def with_gateway(cluster, work, *arguments):
     store = Resp(cluster.gateway(unordered=True, threads=1))
     gateway = cluster.children[-1]

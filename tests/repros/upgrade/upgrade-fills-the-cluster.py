@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A cluster with large indexes, which release 0.3.1 has nearly filled, still takes puts after each step
-of the upgrade.
+"""A cluster with large indexes, which release 0.3.1 has nearly filled, still takes puts after the
+upgrade.
 
-Room to rehash a whole index was once kept at all times. The first run builds commit 2aa71e1, which takes
-minutes. TESSERA_THIRD_RELEASE_BIN names programs that are built already.
+Room to rehash a whole index was once kept at all times.
 """
 
 import time
@@ -12,8 +11,7 @@ from lib import harness
 from lib.byhand import ByHand
 from lib.earlier import programs_of
 from lib.harness import isolate, verdict
-from lib.membership import must
-from lib.upgrade import install, restart
+from lib.upgrade import leave_format_3
 
 
 def look() -> tuple[bool, str]:
@@ -25,6 +23,7 @@ def look() -> tuple[bool, str]:
 
 isolate()
 old, new = programs_of("2aa71e1", "TESSERA_THIRD_RELEASE_BIN"), harness.BIN
+last = programs_of("209b6c9d", "TESSERA_LAST_RELEASE_BIN")
 harness.BIN = old
 with ByHand(servers=6, code="4+1", shards=3, memory="384MiB") as cluster:
     for load in ("session:", 1_200_000, 1), ("inventory:", 113_500, 8000):
@@ -32,16 +31,9 @@ with ByHand(servers=6, code="4+1", shards=3, memory="384MiB") as cluster:
         time.sleep(5)
     looks = [look()]
     assert looks[0][0], looks
-    install(cluster, new)
-    warned = "TOO FULL" in must(cluster, "status")
-    for keeper in cluster.keepers:
-        restart(cluster, keeper)
-        time.sleep(3)
-    must(cluster, "wait", timeout_s=60)
-    looks.append(look())
-    must(cluster, "upgrade", timeout_s=60)
+    leave_format_3(cluster, last, new)
     looks.append(look())
 verdict(
-    all(taken for taken, _ in looks) and not warned,
+    all(taken for taken, _ in looks),
     ", then ".join(f"puts are {'taken' if taken else 'refused'} at {size}" for taken, size in looks),
 )

@@ -2,8 +2,6 @@
 """A cluster that release 0.3.1 has filled beyond the present capacity loses nothing to the upgrade.
 
 It must also get over the crash of a home, and take puts again after deletes. In the control it is half full.
-The first run builds commit 2aa71e1, which takes minutes. TESSERA_THIRD_RELEASE_BIN names programs that are
-built already.
 """
 
 import time
@@ -13,20 +11,17 @@ from lib.byhand import ByHand
 from lib.earlier import programs_of
 from lib.harness import CONTROL, Resp, isolate, until, verdict
 from lib.membership import must
-from lib.upgrade import install, restart
+from lib.upgrade import leave_format_3
 
 isolate()
 SIZE = 4000
 old, new = programs_of("2aa71e1", "TESSERA_THIRD_RELEASE_BIN"), harness.BIN
+last = programs_of("209b6c9d", "TESSERA_LAST_RELEASE_BIN")
 harness.BIN = old
 with ByHand(servers=4, memory="256MiB", code="2+1", shards=4) as cluster:
     stored = cluster.load("put", "k", 10_000 if CONTROL else 10**6, SIZE)["stored"]
     time.sleep(4)
-    install(cluster, new)
-    assert ("TOO FULL" in must(cluster, "status")) != CONTROL, "status must tell before the keepers restart"
-    for keeper in cluster.keepers:
-        restart(cluster, keeper), time.sleep(3)
-    must(cluster, "wait", timeout_s=60)
+    leave_format_3(cluster, last, new)
     status = cluster.status()
     assert CONTROL or status["live_bytes"] > 1.2 * status["usable_bytes"], "it is not overfull"
 
