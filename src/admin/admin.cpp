@@ -5,7 +5,6 @@
 #include "admin/room_check.h"
 #include "client/routing/cluster.h"
 #include "format/vote_only.h"
-#include "keeper/membership/doubt.h"
 
 namespace tessera {
 namespace {
@@ -77,6 +76,7 @@ Task<Verdict> load_spec(Coordinator& coordinator, Spec& spec, std::string& store
     co_return refusal("etcd holds no cluster; if it has lost its data, run `tessera recover-etcd`");
   auto decoded = archive::decode<Spec>(entries->front().value);
   if (!decoded) co_return refusal("the cluster in etcd has another format version");
+  if (decoded->level < kLowestServedLevel) co_return refusal(kUpgradeFirst);
   spec = std::move(*decoded);
   stored = entries->front().value;
   co_return Verdict{};
@@ -98,7 +98,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   Geometry& geometry = spec.geometry;
   geometry.cluster_id = env.random() | 1;
   geometry.hash_seed.value = env.random();
-  geometry.hash_seed.places = spec.level > kOldestLevel ? static_cast<uint16_t>(geometry.most_shards()) : 0;
+  geometry.hash_seed.places = static_cast<uint16_t>(geometry.most_shards());
   if (Failure fault = find_fault(spec)) co_return fault;
   if (Failure clash = find_clash_of_racks({}, spec.servers)) co_return clash;
   spec.serial = 0;
@@ -128,9 +128,9 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   if (!entries->empty())
     co_return "etcd already holds a cluster under this prefix; for another, set a new etcd_prefix";
   // A keeper that remembers an earlier cluster has marked etcd as doubted.
-  Coordinator::Transaction commit{.expects = {{kSpecKey, ""}},
-                                  .puts = {{kSpecKey, archive::encode(spec)},
-                                           {doubt_key(spec.level), std::to_string(geometry.cluster_id)}}};
+  Coordinator::Transaction commit{
+      .expects = {{kSpecKey, ""}},
+      .puts = {{kSpecKey, archive::encode(spec)}, {kDoubtKey, std::to_string(geometry.cluster_id)}}};
   if (!co_await coordinator.transact(std::move(commit))) co_return etcd_failure(coordinator);
   co_return std::nullopt;
 }

@@ -2,7 +2,6 @@
 
 #include "admin/same_cluster.h"
 #include "format/archive.h"
-#include "keeper/membership/doubt.h"
 
 namespace tessera {
 namespace {
@@ -39,7 +38,7 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
     if (const auto heartbeat = archive::decode<Heartbeat>(entry.value))
       status.keepers.push_back({entry.key.substr(std::string_view(kKeeperPrefix).size()), *heartbeat});
   }
-  status.doubted = entries && mark_in(*entries).value == kDoubted;
+  status.doubted = entries && value_at(*entries, kDoubtKey) == kDoubted;
   if (status.etcd_error) co_return status;
   // Keepers notice that etcd has gone back only when they next commit, which is too late for a failover.
   const auto views = co_await coordinator.list(kViewPrefix);

@@ -357,8 +357,7 @@ class Inspection {
     if (has_a_successor || !std::ranges::all_of(view.members, noted) ||
         !std::ranges::all_of(view.copies, told))
       unsettled_.insert(view.shard);
-    // The retired voter of an old view would otherwise hold up the upgrade that removes it.
-    const auto can_vote = [&](uint32_t member) { return member == kRetiredVoter || view.is_up(member); };
+    const auto can_vote = [&](uint32_t member) { return view.is_up(member); };
     if (!Tally(view.voters, can_vote).is_unanimous() || !Tally(view.former_voters, can_vote).is_unanimous())
       short_of_votes_.insert(view.shard);
   }

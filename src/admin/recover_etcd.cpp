@@ -5,7 +5,6 @@
 #include "format/offspring.h"
 #include "keeper/failover/pause.h"
 #include "keeper/failover/witnesses.h"
-#include "keeper/membership/doubt.h"
 #include "keeper/membership/later_spec.h"
 
 namespace tessera {
@@ -73,7 +72,7 @@ class Recovery {
     // A keeper may be setting the mark just now.
     for (size_t tries = 0; tries < kMostTries; ++tries) {
       if (co_await read_mark() &&
-          co_await coordinator_.commit(mark_.key, std::to_string(env_.random()), mark_.value))
+          co_await coordinator_.commit(kDoubtKey, std::to_string(env_.random()), mark_))
         co_return std::nullopt;
     }
     co_return coordinator_.last_error();
@@ -81,8 +80,8 @@ class Recovery {
 
  private:
   Task<bool> read_mark() {
-    const auto mark = co_await tessera::read_mark(coordinator_);
-    if (mark) mark_ = *mark;
+    const auto mark = co_await coordinator_.list(kDoubtKey);
+    if (mark) mark_ = value_of(*mark);
     co_return mark.has_value();
   }
 
@@ -137,7 +136,7 @@ class Recovery {
 
       if (!witnesses.leave_no_doubt() && !assurances_.silent_are_dead && !TESSERA_MUTANT(recover_in_doubt)) {
         // Nor may a keeper go on without them.
-        co_await coordinator_.commit(mark_.key, kDoubted, mark_.value);
+        co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
         const auto& unheard = witnesses.silent().empty() ? witnesses.refusing() : witnesses.silent();
         co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
             "; if such servers are dead for good, add --force";
@@ -192,7 +191,7 @@ class Recovery {
   Coordinator& coordinator_;
   Cluster cluster_;
   Assurances assurances_;
-  Coordinator::Pair mark_;
+  std::string mark_;
   ClusterHealth health_;
   uint32_t shards_ = 0;  // That the servers' views show to have been born.
 };

@@ -282,20 +282,6 @@ std::optional<std::string> find_lack_of_room_to_split(const ClusterStatus& statu
   return std::nullopt;
 }
 
-std::optional<std::string> find_excess_for_upgrade(const ClusterStatus& status) {
-  for (const View& view : status.views) {
-    const ShardStatus& shard = status.shards[view.shard];
-    if (view.copies.empty() || view.level() > kOldestLevel || shard.report.counted == 0) continue;
-    const Quota quota = Room(view).capacity(copy_size_for(view, shard.report.keys));
-    const uint64_t storable = storable_bytes(view.geometry(), quota.columns);
-    if (shard.stored_bytes < storable) continue;
-    return "keepers of this release refuse puts at " + std::to_string(storable / kMiB) + " MiB of shard " +
-           std::to_string(view.shard) + ", which has " + std::to_string(divide_up(shard.stored_bytes, kMiB)) +
-           " MiB; add servers to group " + std::to_string(shard.group) + ", or delete data";
-  }
-  return std::nullopt;
-}
-
 std::optional<std::string> find_too_few_homes(const ClusterStatus& status, Spec changed) {
   for (const ShardStatus& shard : status.shards) {
     const View view = foresee(changed, shard.shard, &status);

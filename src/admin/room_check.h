@@ -17,9 +17,6 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
 // The same for a spec that has more shards.
 std::optional<std::string> find_lack_of_room_to_split(const ClusterStatus& status, const Spec& changed);
 
-// Why keepers of this release would refuse puts in a cluster that those of 0.3 have filled, if so.
-std::optional<std::string> find_excess_for_upgrade(const ClusterStatus& status);
-
 // Why keepers would not leave `homes` as it is to be, if so.
 std::optional<std::string> find_too_few_homes(const ClusterStatus& status, Spec changed);
 

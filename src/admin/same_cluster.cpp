@@ -1,7 +1,6 @@
 #include "admin/same_cluster.h"
 
 #include "format/directory.h"
-#include "keeper/membership/doubt.h"
 #include "keeper/membership/later_spec.h"
 #include "remote/peers.h"
 
@@ -48,9 +47,9 @@ Task<Verdict> refuse_an_old_etcd(Env& env, Coordinator& coordinator, ClientSetti
   const auto is_behind = co_await know_a_later_spec(peers, {settings.servers.begin(), settings.servers.end()},
                                                     geometry, coordinator);
   if (!is_behind) co_return Verdict{TESSERA_UNAVAILABLE, coordinator.last_error()};
-  const auto mark = co_await read_mark(coordinator);
+  const auto mark = co_await coordinator.list(kDoubtKey);
   if (!mark) co_return Verdict{TESSERA_UNAVAILABLE, coordinator.last_error()};
-  if (!*is_behind && mark->value != kDoubted) co_return Verdict{};
+  if (!*is_behind && value_of(*mark) != kDoubted) co_return Verdict{};
   co_return Verdict{TESSERA_INVALID,
                     "nothing was changed, because etcd has lost data; run `tessera recover-etcd` first"};
 }

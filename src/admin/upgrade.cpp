@@ -8,7 +8,7 @@ namespace {
 // Longer than a dead keeper's key lasts in etcd.
 constexpr Duration kUntilTheEndedAreGone = 6s;
 
-bool is_old(const KeeperStatus& keeper) { return keeper.heartbeat.release.starts_with("0.3."); }
+bool is_old(const KeeperStatus& keeper) { return keeper.heartbeat.release.starts_with("0.4."); }
 
 Task<> count_on(Operator& admin, const ServerStatus& server, OldPrograms& found, Failure& trouble) {
   SendScheduler sender(admin.env(), admin.settings().secret, admin.settings().silence);

@@ -96,7 +96,7 @@ Writer& InstantWriter::file_of(ShardId shard) {
 
 void InstantWriter::commit(const Manifest& manifest, std::span<const TakenShard> shards,
                            const Archiving& archiving) {
-  const std::string note = archive::encode(archiving, kLatestLevel);
+  const std::string note = archive::encode(archiving, kTaggedLevel);
   for (auto& [id, file] : files_) {
     if (!archiving.archivers.empty()) file.append(archiver::sealed({}, note), note);
     std::string payload(bytes_of(manifest));

@@ -63,9 +63,8 @@ class Taking {
   Taking(ClientSettings settings, const Errand& errand, InstantWriter& files, Crew& crew)
       : errand_(errand), files_(files), crew_(crew), cluster_(loop_, std::move(settings)) {}
 
-  std::optional<Taken> run() {
+  Taken run() {
     insist([&] { return loop_.run(cluster_.open()); });
-    if (any_view().level() < 4) return std::nullopt;
     bell_ =
         bell_at(errand_.listen.empty() ? own_end_towards(resolve(any_server())) : resolve(errand_.listen));
     if (errand_.listen.empty()) bell_.port = 0;
@@ -210,19 +209,17 @@ int64_t announce_scan(ClientSettings settings) {
   net::Loop loop;
   Cluster cluster(loop, std::move(settings));
   insist([&] { return loop.run(cluster.open()); });
-  if (any_view_of(cluster).level() >= 4) {
-    Scope tasks;
-    tasks.spawn(keep_ringing(cluster, {}, [](HashSlice) { return true; }, [](ShardId) {}));
-    for (const Time limit = loop.now() + kSeveralRings; loop.now() < limit;) loop.turn(5ms);
-  }
+  Scope tasks;
+  tasks.spawn(keep_ringing(cluster, {}, [](HashSlice) { return true; }, [](ShardId) {}));
+  for (const Time limit = loop.now() + kSeveralRings; loop.now() < limit;) loop.turn(5ms);
   return cluster.peers().sender().cluster_ms(loop.now());
 }
 
-std::optional<Taken> take_instant(ClientSettings settings, const Errand& errand) {
+Taken take_instant(ClientSettings settings, const Errand& errand) {
   settings.timeout = kRequestTimeout;
   InstantWriter files(errand.target, errand.replace);
   Crew crew("backing up", 0);
-  std::optional<Taken> taken;
+  Taken taken;
   crew.run(1, [&] { taken = Taking(settings, errand, files, crew).run(); });
   return taken;
 }

@@ -21,8 +21,8 @@ struct Taken {
   uint64_t bytes = 0;
 };
 
-// Yields nothing if the cluster still has format 3, and so cannot do that. Whatever fails throws.
-std::optional<Taken> take_instant(ClientSettings settings, const Errand& errand);
+// Whatever fails throws.
+Taken take_instant(ClientSettings settings, const Errand& errand);
 
 // Has the keepers note that the cluster is backed up, as they do when they are asked for an instant.
 // Returns the cluster's time.

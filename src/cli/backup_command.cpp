@@ -30,10 +30,7 @@ void run_backup(const Flags& flags) {
   if (errand.first_part.empty() != (errand.part.index == 0))
     throw Failure(TESSERA_INVALID, "every --part but the first must --join the first's --listen address");
   const ClientSettings settings = keeper::require_config().client;
-  const std::optional<Taken> instant = flags.scan ? std::nullopt : take_instant(settings, errand);
-  if (!instant && !flags.scan)
-    std::cerr << "tessera: until `tessera upgrade` has run, a backup is a scan, and not one instant\n";
-  const Taken taken = instant ? *instant : scan(settings, errand);
+  const Taken taken = flags.scan ? scan(settings, errand) : take_instant(settings, errand);
   // The file has its name, so the command has succeeded even if this line cannot be written.
   const std::string line = fmt::format("backed up {}{} keys to {}: {}\n", taken.is_exact ? "" : "about ",
                                        taken.keys, errand.target, speed(taken.bytes, started));

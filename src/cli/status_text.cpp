@@ -285,8 +285,6 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
                            {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};
   if (const auto lack = find_lack_of_racks(status.spec)) rows.push_back({"Racks", "TOO FEW: " + *lack});
   if (const auto lack = find_lack_of_votes(status.spec)) rows.push_back({"Votes", "TOO FEW: " + *lack});
-  if (const auto excess = find_excess_for_upgrade(status))
-    rows.push_back({"Upgrade", "TOO FULL: " + *excess});
   if (const auto split = describe_split(status)) rows.push_back({"Split", *split});
   if (!extras.moves.empty() || status.moving) {
     rows.push_back(

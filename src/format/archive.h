@@ -25,8 +25,17 @@ namespace tessera {
 // In the region's header and etcd's MACs. Format 4 is a superset of format 3, and leaves it there.
 constexpr uint32_t kFormatVersion = 3;
 // A level is the format that a cluster or a shard may write. `tessera upgrade` raises it.
-constexpr uint32_t kOldestLevel = 3;
+constexpr uint32_t kOldestLevel = 3;  // It is still read, and structs without a level are written in it.
+constexpr uint32_t kTaggedLevel = 4;  // The same for those that have tagged fields.
+constexpr uint32_t kLowestServedLevel = 4;
+#ifdef TESSERA_SIMULATION
+constexpr uint32_t kLatestLevel = 5;  // It adds nothing, and lets the simulator rehearse the next upgrade.
+#else
 constexpr uint32_t kLatestLevel = 4;
+#endif
+// Why no program touches a cluster below the lowest level that is served.
+constexpr const char* kUpgradeFirst =
+    "the cluster has format 3; first run `tessera upgrade` of release 0.4.0, as the changelog says";
 
 namespace archive {
 
@@ -55,7 +64,7 @@ class Writer {
 
  private:
   static std::string alone(auto& value) {
-    Writer writer(kLatestLevel);
+    Writer writer(kTaggedLevel);
     writer(value);
     return writer.take();
   }

@@ -129,7 +129,7 @@ struct LogSigns {
 
   Reservation reservation;
   uint64_t pace_us = 0;         // From the keeper: how long each client should leave between two chunks.
-  uint64_t insert_pace_ns = 0;  // The same between two inserts. It is 0 at level 3.
+  uint64_t insert_pace_ns = 0;  // The same between two inserts.
 };
 
 // What clients ask of the keeper, in the call word. The bits above a call hold its argument. A reader names
@@ -210,10 +210,10 @@ class Directory {
   RegionOffset witness(uint32_t place) const { return signs(ShardId{shards_}) + (place * kWordBytes); }
   // See remote/attendance.h.
   RegionOffset stamp() const { return view(ShardId{0}, 0) + room_for_view(); }
-  // It counts while the other is zero. A keeper of release 0.3.1 writes it, and would vouch for too much.
-  RegionOffset stamp_of_level_3() const { return witness(kWitnessWords); }
+  // It is written as the server joins, and counts while the other is zero. Testimonies then take its place.
+  RegionOffset first_stamp() const { return witness(kWitnessWords); }
   RegionOffset promise(ShardId shard) const {
-    return RegionOffset{round_up(stamp_of_level_3() + kWordBytes, 64)} + (shard * stride_);
+    return RegionOffset{round_up(first_stamp() + kWordBytes, 64)} + (shard * stride_);
   }
   RegionOffset call(ShardId shard) const { return promise(shard) + kWordBytes; }
   RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }

@@ -13,7 +13,7 @@ Bytes body_of(Bytes stored) {
 }  // namespace
 
 std::string BlockOrder::encode() const {
-  const std::string body = archive::encode(*this, kOldestLevel + 1);
+  const std::string body = archive::encode(*this, kTaggedLevel);
   return std::string(bytes_of(static_cast<uint32_t>(body.size()))) + body;
 }
 

@@ -10,7 +10,7 @@
 //   CAS it back, and enter the block
 //
 // A helper writes only on the connection that the entry names, and only while the entry does. So whoever else
-// changes such an entry cuts that connection first. Loans exist only at level 4.
+// changes such an entry cuts that connection first.
 #pragma once
 
 #include "format/directory.h"

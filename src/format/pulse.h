@@ -35,9 +35,9 @@ struct Pulse {
   std::array<uint8_t, 24> suspects{};
   uint64_t check = 0;  // A hash of the other fields, because a READ may tear.
 
-  // The last byte of a keeper's name is twice the highest level that it reads. Release 0.3 draws odd names.
+  // The last byte of a keeper's name is twice the highest level that it reads.
   static uint64_t name_from(uint64_t random) { return (random << 8) | (uint64_t{2} * kLatestLevel); }
-  uint32_t level() const { return keeper % 2 == 1 ? 3 : keeper % 256 / 2; }
+  uint32_t level() const { return keeper % 256 / 2; }
   uint64_t true_check() const { return XXH3_64bits(this, offsetof(Pulse, check)); }
   bool intact() const { return keeper != 0 && check == true_check(); }
   void add_suspect(const std::string& address) {

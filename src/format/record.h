@@ -94,7 +94,7 @@ struct Record {
   uint32_t key_tag = 0;
   RecordEpoch epoch{};     // In which it was logged.
   uint32_t place = 0;      // Of its slot among the key's, in the index of that epoch. See IndexShape.
-  bool tombstone = false;  // At level 4 it has the key that it deletes, if it deletes one.
+  bool tombstone = false;  // It has the key that it deletes, if any, unless it is of format 3.
   bool blind = false;
   bool ghost =
       false;  // The key is absent, but has request ids or a mark. Its value is the mark's expiry, if any.
@@ -103,7 +103,7 @@ struct Record {
   Bytes value;
   Bytes request_ids;
   Word kept_version;  // The version that users see, if it is not this record's own. Zero is none.
-  Bytes extensions;   // See format/extensions.h. Only at level 4.
+  Bytes extensions;   // See format/extensions.h.
 
   // Whether a write that replaces this record must read all of it first.
   bool annotated() const { return !request_ids.empty() || kept_version != Word{} || !extensions.empty(); }

@@ -152,10 +152,8 @@ std::optional<std::string> find_fault(const Spec& spec) {
   }
   Spec in_a_view = spec;
   in_a_view.losses.clear();  // See View::follow.
-  const auto stored = archive::try_encode(std::move(in_a_view), spec.level);
-  if (!stored) return "this needs format " + std::to_string(kLatestLevel) + "; run `tessera upgrade` first";
   // The last eighth is left to the copies, which list their extents.
-  if (stored->size() + most_member_bytes(spec) > g.view_bytes / 8 * 7)
+  if (archive::encode(std::move(in_a_view)).size() + most_member_bytes(spec) > g.view_bytes / 8 * 7)
     return "too many servers, or names too long, to fit a view";
 
   const Tuning& t = spec.tuning;

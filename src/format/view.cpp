@@ -61,8 +61,8 @@ void View::follow(Spec next) {
   if (raises && active) TESSERA_PROBE("level raised");
   // A loss in any shard may take the intents of transactions that have their anchors here. The replay decides
   // each commit that has been logged, and no other is made in a later epoch.
-  const bool ends_attempts = next.losses_accepted > spec.losses_accepted && level() >= 4 && !copies.empty() &&
-                             !TESSERA_MUTANT(loss_ends_no_epoch);
+  const bool ends_attempts =
+      next.losses_accepted > spec.losses_accepted && !copies.empty() && !TESSERA_MUTANT(loss_ends_no_epoch);
   if (ends_attempts) {
     must_replay = true;
     read_from.clear();
@@ -73,7 +73,6 @@ void View::follow(Spec next) {
     active = false;
   }
   spec = std::move(next);
-  bars_plain_deletes = needs_ghosts() && !loss.index && !awaits_restore();
 }
 
 bool View::once_had(const std::string& address) const {

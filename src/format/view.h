@@ -110,9 +110,6 @@ struct View {
   uint64_t blind_loss = 0;
   // The count of the last whose given-up slots were dropped, to make room for their restore.
   uint64_t unmarked_loss = 0;
-  // Nothing reads it. Programs of 0.4.0 leave no ghosts, and it keeps them out because they do not know its
-  // tag.
-  bool bars_plain_deletes = false;
   uint32_t last_member = 0;
   ReplayedIds replayed_ids;
 
@@ -120,7 +117,7 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
-  // Keepers of 0.3 note the processes of etcd in these. Nothing else reads them.
+  // Only a view of format 3 has these, and nothing reads them.
   std::vector<uint64_t> retired_runs;
   std::vector<uint64_t> retired_former_runs;
   uint64_t retired_writes = 0;
@@ -204,7 +201,8 @@ struct View {
     io.tagged(120, log_doublings);
     io.tagged(121, log_shrinks);
     io.tagged(125, read_from);
-    io.tagged(132, bars_plain_deletes);
+    bool unused = false;  // Keepers of 0.4.0 set it during a loss.
+    io.tagged(132, unused);
   }
 };
 

@@ -1,7 +1,7 @@
 // A small group makes up its votes with servers that only vote. See format/voters.h.
 //
 // The spec lists such a server as one that is drained, with a mark in place of its memory. So it takes no
-// data, and a program of 0.3, which knows no such role, merely leaves it unused.
+// data.
 #pragma once
 
 #include <set>

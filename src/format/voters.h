@@ -21,8 +21,8 @@ namespace tessera {
 constexpr uint32_t kWholeVote = 720720;
 // One voter has this much more, which breaks ties.
 constexpr uint32_t kCastingVote = 1;
-// Keepers of 0.3 list etcd under this id among the voters of a small group. No member has it, so it is absent
-// from every tally, and the next change of voters drops it.
+// Keepers of 0.3 listed etcd under this id among the voters of a small group. No member has it, so it is
+// absent from every tally, and the next change of voters drops it.
 constexpr uint32_t kRetiredVoter = 0;
 
 struct Voter {

@@ -79,12 +79,18 @@ inline std::string value_of(const std::vector<Coordinator::Entry>& entries) {
   return entries.empty() ? std::string() : entries.front().value;
 }
 
+// The value of one key among those that a list() found. It is empty if the key is absent.
+inline std::string value_at(const std::vector<Coordinator::Entry>& entries, std::string_view key) {
+  const auto found = std::ranges::find(entries, key, &Coordinator::Entry::key);
+  return found != entries.end() ? found->value : std::string();
+}
+
 // The keys. One list() of kControlPrefix returns the spec and the live keepers.
 constexpr const char* kControlPrefix = "control/";
 constexpr const char* kSpecKey = "control/spec";
 // Holds kDoubted from when anyone sees that etcd has gone back until a recovery has ended, which writes
 // a new value. A mark is committed over what was read before its reason was, so it never lands after that.
-constexpr const char* kDoubtKey = "control/behind";  // Find it with mark_in().
+constexpr const char* kDoubtKey = "control/behind";
 constexpr const char* kDoubted = "yes";
 constexpr const char* kKeeperPrefix = "control/keeper/";
 constexpr const char* kViewPrefix = "view/";

@@ -23,13 +23,11 @@ Duration Crew::cpu_time() {
   return all;
 }
 
-// A keeper of an earlier level would not cut their connections. And they may take only descriptors that no
-// shard could need.
+// They may take only descriptors that no shard could need.
 bool Crew::can_hire() const {
   const uint64_t of_a_thread = owner_.view().members.size() + 4;
   const uint64_t threads = uint64_t{owner_.view().slice().count()} * (1 + CrewList::kPlaces);
-  return owner_.view().level() > kOldestLevel && owner_.env().now() >= next_hiring_ &&
-         threads * of_a_thread <= host_.descriptor_limit() / 2;
+  return owner_.env().now() >= next_hiring_ && threads * of_a_thread <= host_.descriptor_limit() / 2;
 }
 
 void Crew::dismiss() {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "remote/headcount.h"
 
 namespace tessera {
 namespace {
@@ -47,6 +48,8 @@ class Hand::StandIn final : public ShardOwner, public KeeperHost::Running {
       desk.given = given_;
     }
     tasks_.spawn(serve());
+    tasks_.spawn(answer_headcounts(
+        env, [this] { return open_links(); }, [this] { return view_.level() < kLatestLevel; }));
   }
 
   Link* if_up(uint32_t member) override {
@@ -73,6 +76,15 @@ class Hand::StandIn final : public ShardOwner, public KeeperHost::Running {
   void log(Severity /*severity*/, const std::string& /*line*/) const override {}
 
  private:
+  // The pointers own nothing, since the links outlast every task.
+  std::vector<std::shared_ptr<Link>> open_links() {
+    std::vector<std::shared_ptr<Link>> found;
+    for (auto& [member, link] : links_) {
+      if (link.open()) found.emplace_back(std::shared_ptr<void>(), &link);
+    }
+    return found;
+  }
+
   Task<> serve() {
     for (;;) {
       while (!desk_.is_lent) co_await given_->wait();

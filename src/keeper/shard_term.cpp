@@ -6,7 +6,6 @@
 #include "keeper/failover/election.h"
 #include "keeper/failover/view_rules.h"
 #include "keeper/failover/witnesses.h"
-#include "keeper/membership/doubt.h"
 #include "keeper/membership/follow_spec.h"
 #include "keeper/membership/later_spec.h"
 #include "remote/headcount.h"
@@ -62,6 +61,10 @@ Task<bool> ShardTerm::claim() {
                                               : archive::decode<View>(entries->front().value);
   if (!view || RegionHeader::of(view->geometry()) != RegionHeader::of(geometry_)) {
     complain("its view in etcd has another format version, or belongs to another cluster");
+    co_return false;
+  }
+  if (view->level() < kLowestServedLevel) {
+    complain(kUpgradeFirst);
     co_return false;
   }
   if (!co_await servers_allow(*view)) co_return false;
@@ -165,13 +168,13 @@ Task<bool> ShardTerm::servers_allow(View& view) {
     co_return view.voters.empty() || witnesses.most_voters_remember() || co_await etcd_has_the_latest_spec();
   }
   TESSERA_PROBE("servers are ahead of etcd");
-  const auto mark = co_await read_mark(context_.coordinator);
+  const auto mark = co_await context_.coordinator.list(kDoubtKey);
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await context_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
   // With the term, so that it is said again after a recovery that fell short.
   if (mark && entries && latest && witnesses.contradict(with_draft(*latest, draft)))
-    co_await raise_doubt("view (after term " + std::to_string(latest->term) + ")", *mark);
+    co_await raise_doubt("view (after term " + std::to_string(latest->term) + ")", value_of(*mark));
   co_return false;
 }
 
@@ -183,18 +186,18 @@ Task<bool> ShardTerm::etcd_has_the_latest_spec() {
   std::set<std::string> addresses(listed.begin(), listed.end());
   for (const ServerSpec& server : health->spec.servers) addresses.insert(server.address);
   for (const std::string& address : health->dead) addresses.erase(address);
-  const auto mark = co_await read_mark(context_.coordinator);
+  const auto mark = co_await context_.coordinator.list(kDoubtKey);
   const auto is_behind =
       co_await know_a_later_spec(servers_.peers(), std::move(addresses), geometry_, context_.coordinator);
-  if (is_behind == true && mark) co_await raise_doubt("spec", *mark);
+  if (is_behind == true && mark) co_await raise_doubt("spec", value_of(*mark));
   co_return is_behind == false;
 }
 
 // `mark` must have been read before the reason was. See kDoubtKey.
-Task<> ShardTerm::raise_doubt(std::string newer, Coordinator::Pair mark) {
+Task<> ShardTerm::raise_doubt(std::string newer, std::string mark) {
   complain("the servers hold a newer " + newer +
            " than etcd, which must have lost data; run `tessera recover-etcd`");
-  if (mark.value != kDoubted) co_await context_.coordinator.commit(mark.key, kDoubted, mark.value);
+  if (mark != kDoubted) co_await context_.coordinator.commit(kDoubtKey, kDoubted, mark);
 }
 
 bool ShardTerm::fits(const View& view) {
@@ -250,7 +253,7 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
   // time to ask, and a trial commit would queue on a slow disk ahead of that shard's commits.
   const bool needs_an_answer =
       !precondition.empty() || (view_.active && next.active && !may_be_drafted(view_, next));
-  if (needs_an_answer && !lacks_etcd() && holds_enough_for_draft(view_, view_) &&
+  if (needs_an_answer && !lacks_etcd() && holds_enough_for_draft(view_) &&
       !co_await context_.coordinator.list(kDoubtKey))
     co_return CommitResult::kInterrupted;
   if (needs_an_answer) TESSERA_PROBE("commit that no draft can replace");
@@ -267,7 +270,7 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   next.origin = waits ? view_.origin : Origin{view_.term, next.revision};
   if (!may_be_read_in_its_pause(next)) next.read_from.clear();
   pass_on_votes(view_, spread_, context_.board.read()->contested, next);
-  if (lacks_etcd() && !holds_enough_for_draft(next, view_)) co_return CommitResult::kInterrupted;
+  if (lacks_etcd() && !holds_enough_for_draft(next)) co_return CommitResult::kInterrupted;
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
   if (!holds_quorum(next)) co_return CommitResult::kInterrupted;
@@ -281,7 +284,7 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   const bool gives_up = is_given_up(next) && !is_given_up(view_);
   if (publishable(next).size() > directory().room_for_view()) next.read_from.clear();
   if (!fits(next)) co_return CommitResult::kInterrupted;
-  if (precondition.empty() && may_be_drafted(view_, next) && holds_enough_for_draft(next, view_)) {
+  if (precondition.empty() && may_be_drafted(view_, next) && holds_enough_for_draft(next)) {
     co_await store_or_draft(std::move(next));
   } else if (const CommitResult stored = co_await store(std::move(next), std::move(precondition));
              stored != CommitResult::kDone) {
@@ -313,7 +316,7 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
 }
 
 Task<> ShardTerm::draft_past_failed_commit() {
-  if (!after_failed_commit_ || !co_await announce() || !holds_enough_for_draft(*after_failed_commit_, view_))
+  if (!after_failed_commit_ || !co_await announce() || !holds_enough_for_draft(*after_failed_commit_))
     co_return;
   TESSERA_PROBE("draft follows a failed commit");
   co_await draft(*std::exchange(after_failed_commit_, std::nullopt));
@@ -328,16 +331,12 @@ Task<> ShardTerm::draft(View next) {
   go_on_to(std::move(next));
 }
 
-// A keeper of release 0.3.1 lets etcd vouch for a copy that has outlived the voters. So at its level the
-// copies must all take the draft too.
-bool ShardTerm::holds_enough_for_draft(const View& draft, const View& before) {
+bool ShardTerm::holds_enough_for_draft(const View& draft) {
   const auto takes_it = [&](uint32_t id) { return draft.is_up(id) && is_held(*draft.member(id)); };
   const auto are_most = [&](const std::vector<Voter>& voters) {
     return Tally(voters, takes_it).is_quorum() || TESSERA_MUTANT(draft_without_quorum);
   };
-  return are_most(draft.voters) && (draft.former_voters.empty() || are_most(draft.former_voters)) &&
-         (draft.level() > kOldestLevel || (std::ranges::all_of(draft.copies, takes_it, &Copy::member) &&
-                                           std::ranges::all_of(before.copies, takes_it, &Copy::member)));
+  return are_most(draft.voters) && (draft.former_voters.empty() || are_most(draft.former_voters));
 }
 
 // Whether displaced members could still prove the view from an address that has yet to answer. Once it is
@@ -404,7 +403,7 @@ Task<bool> ShardTerm::announce() {
 
 // The promise words stay as they are, because a draft that falls short must not look like a loss in etcd.
 Task<bool> ShardTerm::announce_draft() {
-  if (deposed() || !holds_enough_for_draft(view_, before_draft_)) co_return false;
+  if (deposed() || !holds_enough_for_draft(view_)) co_return false;
   const std::string blob = publishable(view_);
   const auto [at, word] = announcement();
   Round round;
@@ -416,7 +415,7 @@ Task<bool> ShardTerm::announce_draft() {
   }
   co_await round;
   TESSERA_PROBE("draft announced");
-  co_return holds_enough_for_draft(view_, before_draft_);
+  co_return holds_enough_for_draft(view_);
 }
 
 std::pair<RegionOffset, Word> ShardTerm::announcement() const {

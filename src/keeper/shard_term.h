@@ -83,7 +83,7 @@ class ShardTerm final : public ShardOwner {
   Task<> keep_backup_on_record();
   Task<bool> servers_allow(View& view);
   Task<bool> etcd_has_the_latest_spec();
-  Task<> raise_doubt(std::string newer, Coordinator::Pair mark);
+  Task<> raise_doubt(std::string newer, std::string mark);
   // Of the voters, counting those for which `counts` holds.
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
@@ -93,7 +93,7 @@ class ShardTerm final : public ShardOwner {
   Task<bool> prove();
   Task<bool> announce();
   Task<bool> announce_draft();
-  bool holds_enough_for_draft(const View& draft, const View& before);
+  bool holds_enough_for_draft(const View& draft);
   Task<> draft(View next);
   void go_on_to(View next);
   // The word that tells a server of the view, and its place.

@@ -215,7 +215,7 @@ class Worker final : public KeeperHost::Running {
     heed_news(next);
     // See failover/drafts.h for what the servers can decide alone.
     const bool lacks_etcd = owner_.lacks_etcd();
-    const bool keeps_copies = lacks_etcd && (view.level() == kOldestLevel || !may_be_drafted(view, next));
+    const bool keeps_copies = lacks_etcd && !may_be_drafted(view, next);
     if (keeps_copies) next = view;
     const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
                          next.spec.servers.size() != view.spec.servers.size() ||

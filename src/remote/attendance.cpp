@@ -25,8 +25,8 @@ void Attendance::Reading::send(Env& env, Round& round, Link& link, const Directo
   sent = env.now();
   own_ms = env.wall_ms();
   round.read(link, RegionOffset{wire::kClockAt}, mutable_bytes_of(server_ms));
-  round.read(link, directory.stamp_of_level_3(), mutable_bytes_of(of_level_3));
-  round.read(link, directory.stamp(), mutable_bytes_of(of_level_4));
+  round.read(link, directory.first_stamp(), mutable_bytes_of(first));
+  round.read(link, directory.stamp(), mutable_bytes_of(regular));
 }
 
 StampWord Attendance::Reading::decoded() const {

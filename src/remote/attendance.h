@@ -22,7 +22,7 @@ inline Word stamp_at(int64_t time_ms, uint16_t lapses = 0, uint32_t server_lead_
 }
 
 // A client's word that it had the server in view through `count` lapses in a row, the last of which ended
-// with that number. From level 4 on it lies in the place of the other stamp, and would pass for the oldest.
+// with that number. It lies in the place of the first stamp, and would pass for the oldest.
 inline Word testimony_of(uint16_t lapses, uint16_t count) { return stamp_at(1, lapses, count); }
 // That count, or 0 if the word is no testimony of that lapse.
 inline uint16_t count_watched(Word word, uint16_t lapses) {
@@ -37,11 +37,11 @@ class Attendance {
     Time sent;
     int64_t own_ms = 0;  // This machine's Unix time then.
     int64_t server_ms = 0;
-    Word of_level_3;
-    Word of_level_4;
+    Word first;  // See Directory::first_stamp().
+    Word regular;
 
-    Word stamp() const { return has_level_4() ? of_level_4 : of_level_3; }
-    bool has_level_4() const { return nearest_intact(of_level_4, passes_word_check) != Word{}; }
+    Word stamp() const { return has_regular_stamp() ? regular : first; }
+    bool has_regular_stamp() const { return nearest_intact(regular, passes_word_check) != Word{}; }
     // Read the server's life behind this, because a new life is stamped too.
     void send(Env& env, Round& round, Link& link, const Directory& directory);
     // A stamp that is damaged beyond repair counts as the oldest possible.

@@ -40,17 +40,25 @@ Task<> answer(Env& env, std::shared_ptr<Link> link) {
 
 }  // namespace
 
-Task<> answer_headcounts(Peers& peers, std::function<bool()> awaits_upgrade) {
-  Env& env = peers.sender().env;
+Task<> answer_headcounts(Env& env, OpenLinks open_links, std::function<bool()> awaits_upgrade) {
   for (;;) {
     co_await sleep_for(env, kBetweenLooks);
     if (!awaits_upgrade()) co_return;
     TaskGroup answers(env);
-    peers.for_each([&](Peer& peer) {
-      if (peer.current() != nullptr && peer.current()->open()) answers.spawn(answer(env, peer.shared_link()));
-    });
+    for (std::shared_ptr<Link>& link : open_links()) answers.spawn(answer(env, std::move(link)));
     co_await answers.join();
   }
+}
+
+Task<> answer_headcounts(Peers& peers, std::function<bool()> awaits_upgrade) {
+  const auto open_links = [&peers] {
+    std::vector<std::shared_ptr<Link>> links;
+    peers.for_each([&](Peer& peer) {
+      if (peer.current() != nullptr && peer.current()->open()) links.push_back(peer.shared_link());
+    });
+    return links;
+  };
+  return answer_headcounts(peers.sender().env, open_links, std::move(awaits_upgrade));
 }
 
 Task<std::optional<uint64_t>> count_strangers(Env& env, Link& link) {

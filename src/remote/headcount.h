@@ -12,8 +12,11 @@
 
 namespace tessera {
 
-// Looks at each server that `peers` is connected to once a second, for as long as `awaits_upgrade` holds. It
-// answers for all the connections of its thread. Every thread that keeps any open must run it.
+using OpenLinks = std::function<std::vector<std::shared_ptr<Link>>()>;
+
+// Looks at the server of each link once a second, for as long as `awaits_upgrade` holds. It answers for all
+// the connections of its thread. Every thread that keeps any open must run it.
+Task<> answer_headcounts(Env& env, OpenLinks open_links, std::function<bool()> awaits_upgrade);
 Task<> answer_headcounts(Peers& peers, std::function<bool()> awaits_upgrade);
 
 // How many connections no program has answered for, or nothing if the server does not answer. The link must

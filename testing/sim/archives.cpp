@@ -87,7 +87,7 @@ void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string&
 Archives::Archives(Cluster& cluster) : cluster_(cluster) {
   const Spec& spec = cluster.layout.spec;
   // Each check copies the disks, which would be slow with large values.
-  if (spec.level < 4 || spec.geometry.log_bytes > kMiB) return;
+  if (spec.geometry.log_bytes > kMiB) return;
   if (cluster.world.dice.one_in(6)) {
     backup_.emplace(cluster.network.add_machine("b0:1"), cluster.with_addresses());
     keep_backing_up();

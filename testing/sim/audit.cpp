@@ -60,9 +60,6 @@ std::map<SlotIndex, SlotVersion> audit_log(const ShardImage& image, const Copy& 
   std::map<std::pair<uint32_t, uint64_t>, std::string> headers;
   for (const std::string& bytes : image.logged(copy)) {
     const Record record = RecordCodec::peek_logged(record_of_frame(bytes).data());
-    const bool has_key = !RecordCodec::peek_key(record_of_frame(bytes)).empty();
-    require(image.view.level() >= 4 || !record.tombstone || !has_key, image,
-            "a tombstone on {} has a key at level 3", name_of(image, copy));
     if (!image.layout.names_a_slot(record.slot, record.epoch)) continue;
     if (record.version < live[record.slot].version()) continue;
     highest[record.slot] = std::max(highest[record.slot], record.version);

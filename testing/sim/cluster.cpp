@@ -96,6 +96,12 @@ void Cluster::create() {
   if (const Failure failure = run(create_cluster(operator_thread, *coordinator, spec, kSecret))) {
     throw Violation("cannot create the cluster: " + *failure);
   }
+  if (layout.created_at_format_3) {
+    run(edit_spec(operator_thread, *coordinator, [](Spec& created) {
+      created.geometry.hash_seed.places = 0;
+      return Failure();
+    }));
+  }
   while (keepers.size() < layout.keepers) add_keeper();
   await_whole();
 }

@@ -16,6 +16,7 @@ struct Layout {
   uint32_t interleave_odds = 0;  // Other connections run before a verb, as on a server with threads.
   uint32_t keepers = 0;
   bool busy_keepers = false;
+  bool created_at_format_3 = false;  // It has that format's geometry, and each index begins as one table.
   Weather weather;
 };
 

@@ -60,8 +60,8 @@ void ServerProcess::start_host() {
 RegionOffset place_of_stamp(const char* region) {
   const auto header = load<RegionHeader>(&region[kRegionHeaderAt]);
   const Directory directory(header.shards, header.view_bytes);
-  const Attendance::Reading reading{.of_level_4 = load<Word>(&region[directory.stamp()])};
-  return reading.has_level_4() ? directory.stamp() : directory.stamp_of_level_3();
+  const Attendance::Reading reading{.regular = load<Word>(&region[directory.stamp()])};
+  return reading.has_regular_stamp() ? directory.stamp() : directory.first_stamp();
 }
 
 void ServerProcess::go_back(const std::string& snapshot) {

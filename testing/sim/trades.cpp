@@ -106,8 +106,6 @@ void Trades::send(ClientProcess& client, Group& group, checker::Errand made, uin
 bool Trades::is_excused(const Group& group, const tessera_result& result, Duration start, bool strict) const {
   const auto has_moved = [&](const Group::Key& key) { return cluster_.last_replay(key.name) >= start; };
   switch (result.status) {
-    case TESSERA_INVALID:  // A client may not have heard of an upgrade.
-      return cluster_.layout.spec.level < 4 && Bytes(result.message).find("upgrade") != Bytes::npos;
     case TESSERA_FULL:
       return plan_.workload.may_fill || (!strict && cluster_.was_crippled());
     case TESSERA_UNAVAILABLE:

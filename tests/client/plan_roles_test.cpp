@@ -87,8 +87,7 @@ class Key {
                   .expired_through_ms = 1000,
                   .max_value_bytes = 4000,
                   .max_request_ids = 2,
-                  .key_bytes = 3,
-                  .level = 4};
+                  .key_bytes = 3};
   Planned planned;
 
  private:
@@ -271,16 +270,6 @@ TEST(Plan, OnlyTheLastWriteOfARecordGetsItsVersion) {
   EXPECT_TRUE(!put.wrote_last && put.version.slot == 0);
 }
 
-TEST(Plan, ADeclineNeedsFormat4) {
-  Key key("old");
-  key.input.level = 3;
-  key.add(TESSERA_UPDATE, "", 5).update = [](void* /*context*/, tessera_item* /*item*/) {
-    return TESSERA_DECLINE;
-  };
-  EXPECT_THAT(key.run(), ElementsAre(TESSERA_INVALID));
-  EXPECT_EQ(key.planned.plan.kind, Plan::Kind::kNothing);
-}
-
 TEST(Plan, FullMemoryRefusesALockAndNoFinish) {
   Key key("old");
   Attempt trade = attempt();
@@ -344,15 +333,6 @@ TEST(Plan, APendingRecordIsAnnotatedAndExpiring) {
   for (const tessera_op op : {TESSERA_PUT, TESSERA_DELETE}) {
     key.run(op);
     EXPECT_TRUE(tells_everyone_to_read() && key.guard().has_decision_of(trade.terms.id));
-  }
-}
-
-TEST(Plan, Level3TakesNoGuard) {
-  Key key("old");
-  key.input.level = 3;
-  for (const Role role : {Role::kLock, Role::kIntent, Role::kCommit, Role::kAlone}) {
-    EXPECT_EQ(key.run(role, attempt(1, key.version()), TESSERA_PUT, "new"), TESSERA_INVALID);
-    EXPECT_EQ(key.planned.plan.kind, Plan::Kind::kNothing);
   }
 }
 

@@ -6,32 +6,20 @@
 namespace tessera {
 namespace {
 
-TEST(AnOpenLoss, BarsProgramsThatLeaveNoGhostsOnlyWhereAnArchiveMayRefillIt) {
-  for (const bool has_archive : {false, true}) {
-    View view;
-    view.spec.geometry.shards = 1;
-    if (has_archive) view.spec.archiving = {{"archiver:7200"}, {"coupon:"}};
-    Spec spec = view.spec;
-    view.follow(spec);
-    EXPECT_FALSE(view.bars_plain_deletes);
+TEST(AnOpenLoss, EndsTheEpoch) {
+  View view{.active = true, .copies = {{}, {}}, .spec = {.geometry = {.shards = 1}}};
+  Spec spec = view.spec;
+  spec.losses_accepted = 7;
+  spec.losses = {{.number = 7}};
+  view.follow(spec);
+  EXPECT_FALSE(view.active) << "a client could go on with its last view";
+}
 
-    view.active = true;
-    view.copies.resize(2);
-    spec.losses_accepted = 7;
-    spec.losses = {{.number = 7}};
-    view.follow(spec);
-    EXPECT_FALSE(view.active) << "a client could go on with its last view";
-    View plain = view;
-    plain.bars_plain_deletes = false;
-    EXPECT_EQ(archive::encode(view) != archive::encode(plain), has_archive);
-
-    view.finish_loss();
-    view.follow(spec);
-    EXPECT_EQ(view.bars_plain_deletes, has_archive);
-    spec.losses_settled = 7;
-    view.follow(spec);
-    EXPECT_FALSE(view.bars_plain_deletes);
-  }
+TEST(AnOpenLoss, MayHaveATagOfTheLastRelease) {
+  const std::string plain = archive::encode(View{});
+  std::string tagged = plain;
+  tagged.insert(tagged.size() - 1, "\x84\x01");
+  EXPECT_EQ(archive::encode(archive::decode<View>(tagged).value()), plain);
 }
 
 }  // namespace

@@ -42,17 +42,17 @@ TEST(Division, AGroupsShardsGoToDifferentKeepers) {
   }
 }
 
-TEST(Division, AtLevel3ItIsThatOfRelease031) {
-  const Spec spec{.level = 3, .geometry = {.shards = 24}, .shard_groups = groups_of(24)};
+TEST(Division, WithinOneGroupItIsThatOfEarlierReleases) {
+  const std::vector<uint32_t> groups(24);
   uint64_t digest = 0;
   for (uint32_t digits = 1; digits < 4096; ++digits) {
     Seats seats;  // Each is empty, or has room for 3, 12 or 27 shards.
     for (uint32_t seat = 0; seat < 6; ++seat) {
       if (const uint32_t digit = digits >> (2 * seat) & 3; digit != 0) seats.emplace(seat, 3 * digit * digit);
     }
-    for (const uint32_t owner : divide_shards(groups_to_divide(spec), seats)) digest = (digest * 31) + owner;
+    for (const uint32_t owner : divide_shards(groups, seats)) digest = (digest * 31) + owner;
   }
-  EXPECT_EQ(digest, 3794663278496595347U);  // From the same loop over that release's divide_shards().
+  EXPECT_EQ(digest, 3794663278496595347U);  // From the same loop over divide_shards() of release 0.3.1.
 }
 
 TEST(Division, SharesAreEvenForEverySetOfSeats) {

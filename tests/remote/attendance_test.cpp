@@ -17,7 +17,7 @@ struct Reader {
         {.sent = sent,
          .own_ms = kStart + now + own_error,
          .server_ms = kStart + now + server_lead + server_error,
-         .of_level_4 = stamp_at(kStart + stamp + keeper_error, 0, server_lead - keeper_error)},
+         .regular = stamp_at(kStart + stamp + keeper_error, 0, server_lead - keeper_error)},
         sent + (answered_after * 1ms));
   }
 

@@ -14,6 +14,7 @@ namespace {
 Layout layout_of(const Stage::Cast& cast) {
   Layout layout{.region_bytes = cast.region_bytes, .turn_bytes = 16 * kKiB, .keepers = 1};
   layout.spec.level = cast.level;
+  layout.created_at_format_3 = cast.created_at_format_3;
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,
                           .shards = cast.shards,

@@ -28,6 +28,7 @@ class Stage : public Cluster {
     uint32_t extent_bytes = 4 * kKiB;
     uint32_t max_segments = 64;
     uint32_t level = kLatestLevel;
+    bool created_at_format_3 = false;
     uint32_t spare_voters = 0;  // A group gets those that it needs in any case.
     uint32_t part_slots = 0;
     uint64_t region_bytes = 512 * kKiB;

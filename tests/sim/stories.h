@@ -82,7 +82,7 @@ std::vector<Story> segment_table_stories();
 std::vector<Story> etcd_stories();
 // Views that keepers make while they lack etcd.
 std::vector<Story> draft_stories();
-// A cluster of format 3 whose level is raised.
+// A cluster whose level is raised, or is too low to be served.
 std::vector<Story> upgrade_stories();
 // Keys that are kept on disk, and disks that fail.
 std::vector<Story> archive_stories();

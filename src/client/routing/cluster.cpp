@@ -315,6 +315,10 @@ Task<> Cluster::ask(std::string address) {
     published = co_await read_views(*link, known, header_);
   }
 
+  // A server that was down during an upgrade has such views too, so they are only passed over.
+  const auto is_too_old = [](const View& view) { return view.level() < kLowestServedLevel; };
+  const bool had_old_views = published && std::erase_if(published->views, is_too_old) != 0;
+
   if (published) answering_.insert(address);
   if (!published) {
     answering_.erase(address);
@@ -327,6 +331,8 @@ Task<> Cluster::ask(std::string address) {
     problems_[address] = {TESSERA_DENIED,
                           "its data has format version " + std::to_string(published->header.format) +
                               ", and this client reads version " + std::to_string(kFormatVersion)};
+  } else if (shards_.empty() && published->views.empty() && had_old_views) {
+    problems_[address] = {TESSERA_DENIED, kUpgradeFirst};
   } else if (shards_.empty() && published->views.empty()) {
     problems_[address] = {TESSERA_UNAVAILABLE,
                           "it holds no cluster; has one been created, and is a keeper running?"};

@@ -75,9 +75,9 @@ Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_pt
   if (has_lapsed) ++lapses_watched_;
   if ((!kept_sight && !TESSERA_MUTANT(testify_after_a_gap)) || (!has_lapsed && lapses_ != before))
     lapses_watched_ = 0;
-  if (lapses_watched_ > 0 && reading.has_level_4() &&
-      lapses_watched_ > count_watched(reading.of_level_3, lapses_)) {
-    link->cas(Directory(cluster_.geometry()).stamp_of_level_3(), reading.of_level_3,
+  if (lapses_watched_ > 0 && reading.has_regular_stamp() &&
+      lapses_watched_ > count_watched(reading.first, lapses_)) {
+    link->cas(Directory(cluster_.geometry()).first_stamp(), reading.first,
               testimony_of(lapses_, lapses_watched_));
     link->flush();
   }

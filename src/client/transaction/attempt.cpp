@@ -151,11 +151,10 @@ bool Transaction::may_anchor(size_t index) const {
 }
 
 // Without a lock, nothing is asked of the anchor's shard before the intents are written. So its view must be
-// one that a request could use now. Below level 4 a ticket could not be fenced, and a lock is refused.
+// one that a request could use now.
 bool Transaction::may_skip_lock(size_t anchor) const {
   Shard& shard = *host_.shard_of(steps_[anchor].hash());
-  return shard.view().level() >= 4 && (shard.route(host_.cluster.moment(), Use::kWrite) != nullptr ||
-                                       TESSERA_MUTANT(ticket_on_an_old_view));
+  return shard.route(host_.cluster.moment(), Use::kWrite) != nullptr || TESSERA_MUTANT(ticket_on_an_old_view);
 }
 
 // Gets wait for this attempt, and with no keeper no write could end it.

@@ -33,7 +33,6 @@ constexpr auto kMetIntent = static_cast<tessera_status>(15);  // Another transac
 constexpr auto kAborted = static_cast<tessera_status>(14);    // The attempt can no longer commit.
 constexpr auto kCrowded = static_cast<tessera_status>(13);    // The key's decisions leave too little room.
 
-constexpr Cause kLevelTooLow{TESSERA_INVALID, "transactions need format 4; run `tessera upgrade`"};
 constexpr Cause kLateCommit{kAborted, "too much of a new life had gone before the commit"};
 constexpr Cause kSlowCommit{kAborted, "gets may have stopped waiting for the commit"};
 constexpr Cause kFateLost{TESSERA_LOST,

@@ -192,9 +192,6 @@ Task<Cause> Transaction::read_keys(Readings& readings) {
   for (size_t index = 0; index < steps_.size() && !repeated_; ++index) {
     if (const Cause refusal = steps_[index].accept(readings[index]); refusal.status != TESSERA_OK)
       co_return refuse(index, refusal);
-    if (const Shard* shard = host_.shard_of(steps_[index].hash());
-        shard != nullptr && shard->view().level() < 4)
-      co_return kLevelTooLow;
   }
   co_return Cause{};
 }

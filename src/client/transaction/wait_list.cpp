@@ -240,8 +240,7 @@ Duration WaitList::pause(const Table& table) const {
 // harmless. The route's own link would not do, since it works only once a request has vetted it.
 Link* WaitList::home(const Table& table) const {
   const Shard* shard = host_.cluster.shard(table.shard);
-  // Below level 4 a view may reach into their place.
-  if (shard == nullptr || !shard->latest_route() || shard->view().level() < 4) return nullptr;
+  if (shard == nullptr || !shard->latest_route()) return nullptr;
   const Member& member = *shard->view().member(shard->view().copies.front().member);
   return &host_.cluster.peers().at(member.address, member.incarnation).link();
 }

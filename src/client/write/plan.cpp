@@ -131,8 +131,7 @@ Cause Planner::attempt(const Submission& request) {
 
 // The record may be from a newer backup, which had no request ids.
 Cause Planner::keep_from_refill(const Submission& request) {
-  if (request.op != TESSERA_DELETE || request.restored_ids.empty() || !guard_.empty() || given_.level < 4)
-    return kNotLost;
+  if (request.op != TESSERA_DELETE || request.restored_ids.empty() || !guard_.empty()) return kNotLost;
   const size_t before = plan_.ids.size();
   restore_ids(request);
   for (RequestId& id : std::span(plan_.ids.data(), plan_.ids.size() - before)) id.wrote_value = false;
@@ -149,9 +148,6 @@ void Planner::take_last_place() {
 
 // The answer stands only once the key remembers it, or a late attempt could still overturn it.
 Cause Planner::decline(const Submission& request) {
-  // A program of format 3 would not know what the key remembers.
-  if (given_.level < 4)
-    return {TESSERA_INVALID, "declining a request id needs format 4; run `tessera upgrade`"};
   if (given_.memory_full) return kFull;
   if (const Cause refusal = find_room_for_note(); refusal.status != TESSERA_OK) return refusal;
   add_id(declined(request.id), false);

@@ -84,7 +84,6 @@ bool Planner::has_spent_id(const Submission& request) {
 
 // For a step whose request id, if it has one, has not been spent.
 Cause Planner::admit_step(const Submission& request) {
-  if (given_.level < 4) return kLevelTooLow;
   if (request.outlasted_id) return kOutlastedId;
   finding().met_decline = was_declined(request);
   return finding().met_decline ? kDeclined : Cause{};

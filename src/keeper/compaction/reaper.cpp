@@ -60,8 +60,7 @@ bool Reaper::keeps_slot(Bytes key) const {
 // A tombstone, or a ghost that lasts as long as its last request id. It lacks what depends on the slot.
 Record Reaper::successor(const Deletion& deletion) const {
   const Bytes key = deletion.key->record.key;
-  if (deletion.ids.empty() && !keeps_slot(key))
-    return {.tombstone = true, .key = owner_.view().level() < 4 ? Bytes() : key};
+  if (deletion.ids.empty() && !keeps_slot(key)) return {.tombstone = true, .key = key};
   Record ghost{.ghost = true, .key = key, .request_ids = deletion.ids};
   ghost.expires_at_ms = 1;
   for (size_t at = 0; at < deletion.ids.size(); at += sizeof(RequestId)) {

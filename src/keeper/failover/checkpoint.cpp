@@ -46,7 +46,6 @@ Task<bool> Checkpointer::read_marks(std::span<const Copy> targets) {
 
 // Nothing waits for them.
 void Checkpointer::write_marks(std::span<const Copy> targets) {
-  if (owner_.view().level() == kOldestLevel) return;
   for (const Copy& standby : targets) {
     owner_.link(standby).write(owner_.layout().locate(standby, owner_.layout().census() + kWordBytes),
                                bytes_of(mark_for(standby, copied_)));

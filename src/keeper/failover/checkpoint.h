@@ -1,4 +1,4 @@
-// Completes new standbys, by copying the live index to them. From level 4 on, each says how far that has
+// Completes new standbys, by copying the live index to them. Each says how far that has
 // come, in the place of the census that it does not have yet. So a new keeper or epoch goes on from there.
 #pragma once
 

@@ -4,14 +4,6 @@
 #include "format/archive.h"
 
 namespace tessera {
-namespace {
-
-auto news(auto& view) {
-  return std::tie(view.spec, view.former_addresses, view.members, view.last_member, view.scrubs_done,
-                  view.scrubbed_at_ms);
-}
-
-}  // namespace
 
 bool may_be_drafted(const View& before, const View& next) {
   // Any other field may change, so that no new one can stop a failover.
@@ -21,8 +13,7 @@ bool may_be_drafted(const View& before, const View& next) {
   };
   View same = next;
   for_etcd(same) = for_etcd(before);
-  if (before.level() == kOldestLevel) news(same) = news(before);
-  const bool needs_etcd = before.stranded ? before.unproven || before.level() == kOldestLevel : next.stranded;
+  const bool needs_etcd = before.stranded ? before.unproven : next.stranded;
   return !before.copies.empty() && !next.copies.empty() && !needs_etcd &&
          archive::encode(same) == archive::encode(next) &&
          publishable(next).size() <= Directory(next.geometry()).room_for_view() && !TESSERA_MUTANT(no_drafts);
@@ -36,12 +27,10 @@ std::optional<View> draft_after(const View& before, View sent, uint64_t random) 
         std::ranges::count(sent.members, member.address, &Member::address) == 1)
       member.up = before.is_up(member.id);
   }
-  if (before.level() > kOldestLevel) sent.stranded = sent.stranded && before.stranded;
+  sent.stranded = sent.stranded && before.stranded;
   sent.voters = before.voters;
   sent.former_voters = before.former_voters;
-  View informed = before;
-  news(informed) = news(sent);
-  if (sent.level() != before.level() || !may_be_drafted(informed, sent)) return std::nullopt;
+  if (!may_be_drafted(before, sent)) return std::nullopt;
   sent.generation = sent.generation.next(random);
   sent.origin.revision = ++sent.revision;
   return sent;

@@ -1,5 +1,5 @@
 // A draft is a view that the servers have taken in etcd's place. With drafts a keeper goes on while etcd is
-// slow or down. At level 3 it only ends pauses and resizes an index, and from level 4 on it fails over too.
+// slow or down. It ends pauses, resizes an index and fails over.
 //
 // The keeper writes the whole draft, and then its origin, to a quorum of the voters. Only then does it
 // publish the draft. It stores the draft in etcd when it can. Otherwise, whoever takes the shard next meets
@@ -14,9 +14,8 @@
 
 namespace tessera {
 
-// Whether `next` changes only the epoch, the copies and their index, and the voters with them, or from level
-// 4 on the slice, the members and the spec. The level, and what is lost or given up, are decided in etcd
-// alone. From level 4 on, a stranded shard whose view is proven needs no etcd to serve again.
+// Whether `next` leaves alone the level, and what is lost or given up, which are decided in etcd alone. A
+// stranded shard whose view is proven needs no etcd to serve again.
 bool may_be_drafted(const View& before, const View& next);
 
 // The draft that may follow a commit of `sent` which got no answer, whether or not etcd has taken that. There

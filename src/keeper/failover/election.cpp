@@ -204,7 +204,7 @@ bool is_quorum(const View& view, const ClusterHealth& health,
     return !(loss.switched_off && hears_any && loss.lists_member(id));
   };
   // After a power cut no voter has anything left to tell, and those that stay dark are too few to serve a
-  // client. One of 0.3 counts the retired voter as present.
+  // client. The retired voter is no server, so it cannot have been wiped.
   const auto were_wiped = [&](const std::vector<Voter>& voters) {
     return std::ranges::none_of(voters, present, &Voter::member) &&
            Tally(voters, [&](uint32_t id) { return id != kRetiredVoter && !missing(id); }).is_quorum();

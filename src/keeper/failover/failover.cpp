@@ -66,7 +66,7 @@ class Failover {
         co_await wait_out(owner_.geometry().lease_ms * 1ms);
       next.must_replay = false;
       next.replayed_epoch = next.epoch;
-      if (next.level() >= 4 && !TESSERA_MUTANT(replay_leaves_ids))
+      if (!TESSERA_MUTANT(replay_leaves_ids))
         next.replayed_ids.note(found().first_id_end_s, owner_.cluster_ms());
     }
     settle_lapses(owner_, change_.lapses);
@@ -145,7 +145,7 @@ class Failover {
 
   // See View::read_from. The commit clears it if a copy is down.
   std::vector<Copy> home_for_gets(const View& view) const {
-    if (view.level() == kOldestLevel || replays_in_place()) return {};
+    if (replays_in_place()) return {};
     // A retired copy would miss what gets do to the expiry horizon.
     if (view.active) return view.retired.empty() ? std::vector{view.copies.front()} : std::vector<Copy>();
     // A new copy may need its room.

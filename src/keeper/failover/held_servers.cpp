@@ -350,7 +350,7 @@ Task<bool> HeldServers::claim_region(Link& link, const std::string& address, Con
   Word stamped;
   Round joining;
   joining.cas(link, kJoinedAt, {}, now, joined);
-  joining.cas(link, directory_.stamp_of_level_3(), {}, stamp_at(link.welcome().wall_ms), stamped);
+  joining.cas(link, directory_.first_stamp(), {}, stamp_at(link.welcome().wall_ms), stamped);
   if (!co_await joining) co_return false;
   contact.joined_at_ms = (joined == Word{} ? now : joined).low;
   co_return true;

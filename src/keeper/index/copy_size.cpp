@@ -27,14 +27,13 @@ CopySize size_in_parts(const View& view, uint64_t slots) {  // NOLINT(misc-no-re
 // It is a step ahead of the index, so that blocks have made way by the time that the index grows.
 CopySize copy_size_for(const View& view, uint64_t keys) {
   const CopyLayout layout(view.geometry(), slots_for(view, keys_soon(keys)));
-  if (!view.index_parts.empty() || (view.copies.empty() && view.level() > kOldestLevel)) {
+  if (!view.index_parts.empty() || view.copies.empty()) {
     const CopySize index = size_in_parts(view, layout.slots());
     return {layout.extents_before_index() + index.extents, index.to_resize};
   }
   // An index of format 3 is rehashed whole. Release 0.3 kept the room for that only once it was near, and a
   // cluster that it has filled must not be full after the upgrade.
-  if (!view.copies.empty() && keys_soon(keys) <= most_keys(view))
-    return {std::min(layout.extents(), CopyLayout(view).extents()), 0};
+  if (keys_soon(keys) <= most_keys(view)) return {std::min(layout.extents(), CopyLayout(view).extents()), 0};
   const bool has_grown = layout.slots() > view.geometry().first_index_slots;
   return {layout.extents(), has_grown ? layout.extents() - layout.extents_before_index() : 0};
 }

@@ -158,7 +158,7 @@ std::optional<RehashPlan> plan_for_one_table(const View& view, const RehashGoal&
   if (goal.kind == Kind::kRenew && view.index_epoch >= goal.since) return std::nullopt;
   RehashPlan plan{.scale = goal.kind == Kind::kDouble ? doubled_until(view.slots(), goal.scale) : goal.scale};
   if (plan.scale > kMaxIndexSlots) return std::nullopt;
-  if (view.level() > kOldestLevel && goal.may_cut_into_parts && goal.kind != Kind::kDouble)
+  if (goal.may_cut_into_parts && goal.kind != Kind::kDouble)
     plan.made = lay_out(view, 0, kPositions, plan.scale);
   if (!give_numbers(view.geometry(), {}, plan.made)) plan.made.clear();
   return plan;
@@ -256,7 +256,9 @@ std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale) 
 }
 
 void lay_out_empty_index(View& view) {
-  if (view.level() > kOldestLevel && view.index_parts.empty()) {
+  // A cluster that was created at format 3 begins with that format's index.
+  const bool begins_as_one_table = view.geometry().hash_seed.places == 0 && view.replayed_epoch == 0;
+  if (view.index_parts.empty() && !begins_as_one_table) {
     std::vector<IndexPart> parts = lay_out(view, 0, kPositions, view.slots());
     if (!give_numbers(view.geometry(), {}, parts)) return;
     view.index_slots = slots_of(parts);

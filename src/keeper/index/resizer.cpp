@@ -277,7 +277,6 @@ uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
   const uint64_t spare = spare_extents();
   const uint64_t extent_bytes = owner_.geometry().extent_bytes;
   const auto slots_in = [&](uint64_t bytes) {
-    if (owner_.view().level() == kOldestLevel) return bytes / kIndexBytesPerSlot;
     const uint64_t fitting = slots_that_fit(bytes, wish.least_slots);
     const uint64_t of_a_part = PartSize(owner_.geometry(), wish.least_slots).slots;
     return owner_.geometry().part_slots == 0 ? fitting : std::min(fitting, bytes / extent_bytes * of_a_part);

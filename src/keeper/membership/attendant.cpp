@@ -131,7 +131,7 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   const bool has_lapsed = belief < Attendance::Belief::kWatched && !was_in_view;
   const auto vouch = [&](uint16_t lapses) {
     known.vouched_at = vouched_at_[address] = reading.sent;
-    board_.standings().vouch(server, lapses, count_watched(reading.of_level_3, lapses), reading.sent);
+    board_.standings().vouch(server, lapses, count_watched(reading.first, lapses), reading.sent);
   };
   auto lapses = static_cast<uint16_t>(reading.decoded().lapses);
   if (has_lapsed) {
@@ -149,12 +149,7 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   std::array<Word, 2> found;
   Round stamping;
   // By CAS, so that a verb which arrives after a restore stamps nothing.
-  const auto health = board_.read();
-  const bool has_level_4 = reading.has_level_4() ||
-                           (health && health->spec.level >= 4 && !TESSERA_MUTANT(one_stamp_for_all_levels));
-  const Word replaced = has_level_4 ? reading.of_level_4 : reading.of_level_3;
-  stamping.cas(*link, has_level_4 ? directory.stamp() : directory.stamp_of_level_3(), replaced, stamp,
-               found[0]);
+  stamping.cas(*link, directory.stamp(), reading.regular, stamp, found[0]);
   // Clients write for as long as there are stamps, so the count must rise even if no worker is left to do it.
   // One that has risen shows that a worker has compared the server with its witnesses.
   if (stands_still && known.seen_rising && sees_witnesses_of(address) &&
@@ -162,7 +157,7 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
     known.progress.count = progress.count + 1U;
     stamping.cas(*link, kProgressAt, stored_progress, with_word_check(as_word(known.progress)), found[1]);
   }
-  if (co_await stamping && found[0] == replaced) vouch(lapses);
+  if (co_await stamping && found[0] == reading.regular) vouch(lapses);
 }
 
 // A keeper may have gone back together with the server, and must not help it to catch up with its witnesses.

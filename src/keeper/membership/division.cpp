@@ -8,7 +8,7 @@
 namespace tessera {
 namespace {
 
-// Which shards each seat has. The order of ties is that of release 0.3, whose keepers know of no groups.
+// Which shards each seat has. Keepers of different releases must break ties in the same order.
 class Deal {
  public:
   explicit Deal(std::span<const uint32_t> groups) : groups_(groups), shares_(1) {
@@ -101,7 +101,6 @@ std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seat
 }
 
 std::vector<uint32_t> groups_to_divide(const Spec& spec) {
-  if (spec.level == kOldestLevel) return std::vector<uint32_t>(spec.geometry.shards);
   std::vector<uint32_t> groups = spec.shard_groups;
   // The shards that a split has yet to make are no work, so the others must be dealt evenly by themselves.
   for (size_t shard = spec.splits_from; spec.splits_from != 0 && shard < groups.size(); ++shard)

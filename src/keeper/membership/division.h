@@ -22,7 +22,7 @@ using Seats = std::map<uint32_t, uint32_t>;  // For each, the most shards that i
 // they go to different keepers as far as those rules allow.
 std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seats& seats);
 
-// All in one while keepers of release 0.3 may take part, which divide the shards as if that were so.
+// The `groups` for that.
 std::vector<uint32_t> groups_to_divide(const Spec& spec);
 
 }  // namespace tessera

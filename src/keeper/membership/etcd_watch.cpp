@@ -2,7 +2,6 @@
 
 #include "format/archive.h"
 #include "format/offspring.h"
-#include "keeper/membership/doubt.h"
 #include "keeper/membership/later_spec.h"
 
 namespace tessera {
@@ -57,10 +56,10 @@ Task<> EtcdWatch::keep_reading() {
       learn(*entries);
       read_at_ = began;
     }
-    note(read_problem_, entries.has_value());
-    // For the keepers that never knew better.
-    if (entries && spec_lost() && mark_.value != kDoubted)
-      co_await coordinator_.commit(mark_.key, kDoubted, mark_.value);
+    note(read_problem_, entries ? unusable_spec_ : coordinator_.last_error());
+    // For the keepers that never knew better. A spec that only a later release can read is not lost.
+    if (!read_problem_ && spec_lost() && mark_ != kDoubted)
+      co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
     // A keeper that is blind waits to hear whether the others are too.
     const bool waits =
         !entries || !spec_ || (heartbeat_.blind_to != 0 && heartbeat_.blind_to != Heartbeat::kCannotTell);
@@ -83,7 +82,8 @@ Task<> EtcdWatch::keep_announcing() {
 Task<> EtcdWatch::keep_trying_commits() {
   for (;;) {
     co_await sleep_for(env_, commit_problem_ ? kWhileWaiting : kBetweenTrialCommits);
-    note(commit_problem_, co_await coordinator_.could_commit());
+    const bool worked = co_await coordinator_.could_commit();
+    note(commit_problem_, worked ? std::nullopt : std::optional(coordinator_.last_error()));
   }
 }
 
@@ -92,8 +92,8 @@ Duration EtcdWatch::lag() const {
   return std::max({usual_read_, average_with(usual_read_, so_far), kHarmlessCall}) - kHarmlessCall;
 }
 
-void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
-  problem_of_call = worked ? std::nullopt : std::optional(coordinator_.last_error());
+void EtcdWatch::note(std::optional<std::string>& problem_of_call, std::optional<std::string> found) {
+  problem_of_call = std::move(found);
   const std::optional<std::string> why = problem();
   if (std::exchange(told_in_touch_, !why) != !why) {
     host_.log(
@@ -116,7 +116,8 @@ Task<> EtcdWatch::look_for_a_former_cluster(const std::vector<Coordinator::Entry
 void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
   others_.clear();
   const uint64_t serial_before = std::exchange(stored_serial_, 0);
-  const std::string mark_before = std::exchange(mark_, mark_in(entries)).value;
+  const std::string mark_before = std::exchange(mark_, value_at(entries, kDoubtKey));
+  unusable_spec_.reset();
   for (const auto& [key, value, revision] : entries) {
     if (key == kSpecKey) {
       learn_spec(value);
@@ -125,15 +126,23 @@ void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
       others_.push_back(std::move(*heartbeat));
     }
   }
-  if ((spec_lost() && stored_serial_ != serial_before) ||
-      (mark_.value == kDoubted && mark_before != kDoubted))
+  if ((spec_lost() && !unusable_spec_ && stored_serial_ != serial_before) ||
+      (mark_ == kDoubted && mark_before != kDoubted))
     host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
 }
 
 void EtcdWatch::learn_spec(const std::string& value) {
   auto spec = archive::decode<Spec>(value);
-  if (!spec) return host_.log(Severity::kError, "the cluster in etcd has another format version");
+  if (!spec) {
+    unusable_spec_ = "the cluster in etcd has another format version";
+    return;
+  }
   if (spec->geometry.cluster_id == former_cluster_) return;
+  // To a keeper that has known the cluster at a higher level, it is only an old copy of etcd.
+  if (spec->level < kLowestServedLevel && !spec_ && !TESSERA_MUTANT(keeper_serves_level_3)) {
+    unusable_spec_ = kUpgradeFirst;
+    return;
+  }
   stored_serial_ = spec->serial;
   const bool is_known = spec_ && spec_->geometry.cluster_id == spec->geometry.cluster_id;
   // An old copy of etcd may have been edited since.

@@ -31,14 +31,14 @@ class EtcdWatch {
   const std::optional<Spec>& spec() const { return spec_; }
   bool has_spec() const { return stored_serial_ != 0; }
   // Whether etcd is known to have gone back, and has yet to be recovered.
-  bool doubted() const { return mark_.value == kDoubted || spec_lost(); }
+  bool doubted() const { return mark_ == kDoubted || spec_lost(); }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }
 
  private:
   Task<> keep_reading();
   Task<> keep_announcing();
   Task<> keep_trying_commits();
-  void note(std::optional<std::string>& problem, bool worked);
+  void note(std::optional<std::string>& problem, std::optional<std::string> found);
   Task<> look_for_a_former_cluster(const std::vector<Coordinator::Entry>& entries);
   void learn(const std::vector<Coordinator::Entry>& entries);
   void learn_spec(const std::string& value);
@@ -62,8 +62,9 @@ class EtcdWatch {
   std::optional<std::string> commit_problem_;
   std::optional<bool> told_in_touch_;
   std::optional<Spec> spec_;
-  uint64_t stored_serial_ = 0;  // Of the spec in etcd.
-  Coordinator::Pair mark_;
+  uint64_t stored_serial_ = 0;                // Of the spec in etcd.
+  std::optional<std::string> unusable_spec_;  // Why this release cannot work with that spec.
+  std::string mark_;
   std::vector<Heartbeat> others_;
   Scope tasks_;
 };

@@ -103,7 +103,7 @@ class Pulses {
   AwakeClock clock_;
   Signal news_;
   Duration patience_ = 1s;
-  uint32_t level_ = kOldestLevel;
+  uint32_t level_ = kLowestServedLevel;
   bool hurries_ = false;
   bool has_read_ = false;
   Duration read_at_{0};

@@ -271,7 +271,6 @@ Task<bool> LossTaker::end_pass() {
   // A loss that has cost no key needs no restore.
   if (!pass.leaves_given_up && !next.awaits_restore() && !next.doubts_absence())
     next.losses_settled = next.losses_accepted;
-  next.bars_plain_deletes = next.bars_plain_deletes && next.needs_ghosts();
   co_return co_await owner_.commit(std::move(next));
 }
 

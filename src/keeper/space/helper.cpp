@@ -4,6 +4,7 @@
 #include "format/loan.h"
 #include "keeper/membership/awake_clock.h"
 #include "keeper/space/block_maker.h"
+#include "remote/headcount.h"
 #include "remote/peers.h"
 
 namespace tessera {
@@ -37,6 +38,7 @@ class Helper final : public KeeperHost::Running {
   Helper(Env& env, const Secret& secret, const HealthBoard& board)
       : env_(env), board_(board), geometry_(board.read()->spec.geometry), peers_(env, secret, kSilence) {
     tasks_.spawn(run());
+    tasks_.spawn(answer_headcounts(peers_, [this] { return board_.read()->spec.level < kLatestLevel; }));
   }
 
  private:
@@ -67,7 +69,7 @@ class Helper final : public KeeperHost::Running {
   bool look(bool at_all) {
     const auto health = board_.read();
     const Spec& spec = health->spec;
-    if (spec.level == kOldestLevel || spec.geometry.cluster_id != geometry_.cluster_id) return false;
+    if (spec.geometry.cluster_id != geometry_.cluster_id) return false;
     peers_.for_each([&](Peer& peer) {
       if (at_all && (health->dead.contains(peer.address()) || spec.find(peer.address()) == nullptr))
         peer.hang_up();

@@ -13,9 +13,14 @@ namespace {
 
 using Kind = RehashGoal::Kind;
 
+void lay_out_as_created(View& view) {
+  view.spec.geometry.hash_seed.places = static_cast<uint16_t>(view.geometry().most_shards());
+  lay_out_empty_index(view);
+}
+
 View empty_shard(uint64_t server_bytes) {
   View view{.spec = {.geometry = plan_geometry(8, 1, 40, 4, server_bytes)}};
-  lay_out_empty_index(view);
+  lay_out_as_created(view);
   return view;
 }
 
@@ -77,7 +82,7 @@ TEST(RehashPlan, SweepsLeaveASoundIndexOfAboutTheSizeThatWasAskedFor) {
 TEST(RehashPlan, ASweepReachesBothHalvesOfASmallIndexThatIsToSplit) {
   View view{.spec = {.geometry = plan_geometry(4, 1, 6, 1, kGiB, 1), .shard_groups = {0, 0}}};
   view.spec.geometry.first_index_slots = 4096;
-  lay_out_empty_index(view);
+  lay_out_as_created(view);
   const RehashGoal goal{.kind = Kind::kGrow, .scale = 8192};
   for (int rehashes = 0; const auto plan = plan_rehash(view, goal); ++rehashes) {
     ASSERT_LT(rehashes, 2);
@@ -104,15 +109,12 @@ TEST(RehashPlan, APartThatIsNotMovedKeepsItsNumbersAndAMovedOneChangesItsGenerat
   }
 }
 
-TEST(RehashPlan, AnIndexOfFormat3StaysOneTableUntilItsLevelRises) {
-  View view{.spec = {.level = kOldestLevel, .geometry = plan_geometry(8, 1, 10, 1, kGiB)}};
+TEST(RehashPlan, AnIndexOfFormat3IsCutIntoPartsWhenItGrows) {
+  View view{.spec = {.geometry = plan_geometry(8, 1, 10, 1, kGiB)}};
   view.spec.geometry.most_log_doublings = 0;
   view.spec.geometry.hash_seed.most_splits = 0;
   lay_out_empty_index(view);
-  carry_out(plan_rehash(view, {Kind::kGrow, 1'000'000}).value(), view);
-  EXPECT_TRUE(view.index_parts.empty() && archive::try_encode(view, kOldestLevel));
-  EXPECT_EQ(view.slots(), 1'000'000U);
-  view.spec.level = kLatestLevel;
+  EXPECT_TRUE(view.index_parts.empty());
   carry_out(plan_rehash(view, {Kind::kGrow, 2'000'000}).value(), view);
   EXPECT_GT(view.index_parts.size(), 10U);
   expect_sound(view);
@@ -219,7 +221,7 @@ TEST(RehashPlan, AShardGrowsToFourTimesItsGoalInBoundedSteps) {
 TEST(RehashPlan, ASweepEndsAtEverySize) {
   View small{.spec = {.geometry = plan_geometry(8, 1, 40, 4, kGiB)}};
   small.spec.geometry.first_index_slots = 40'000;
-  lay_out_empty_index(small);
+  lay_out_as_created(small);
   for (uint64_t scale = 48'000; scale < 200'000; scale += kBucketSlots) {
     for (const uint64_t parts : {1, 2, 3}) {
       View view = small;
@@ -234,7 +236,7 @@ TEST(RehashPlan, ASweepEndsAtEverySize) {
 
 TEST(RehashPlan, SplitsLeaveCopiesOfTheSizeThatRoomIsPlannedFor) {
   View root{.spec = {.geometry = plan_geometry(4, 1, 5, 1, kGiB, 4)}};
-  lay_out_empty_index(root);
+  lay_out_as_created(root);
   root.spec.shard_groups.resize(root.geometry().shards);
   add_shards(root.spec, 8 * root.geometry().shards);
   for (std::vector views{root}; !views.empty();) {

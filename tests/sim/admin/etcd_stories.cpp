@@ -225,10 +225,17 @@ void a_recovery_hears_only_servers_that_missed_a_failover(Stage& stage) {
   stage.recover_etcd();
 }
 
+// The keeper that has the shard would fail over by itself, and leave no doubt. So it is replaced.
 void a_recovery_is_forced_past_a_dead_home(Stage& stage) {
-  stage.must_reach("servers are ahead of etcd");
   stage.put_some();
-  stage.etcd.restore({});
+  const Etcd::Disk backup = stage.etcd.disk();
+  stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
+  stage.await("the shard follows", [&] { return stage.view().spec.tuning.garbage_percent == 50; });
+  stage.world.run_for(1s);  // For the servers to hear of it.
+  stage.keeper().kill();
+  stage.etcd.restore(backup);
+  stage.add_keeper();
+  stage.until_probe("servers are ahead of etcd");
   stage.home().lose_power();
   const auto recover = [&](bool force) {
     return stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
@@ -952,8 +959,7 @@ std::vector<Story> etcd_stories() {
        a_recovery_hears_only_servers_that_missed_a_failover,
        {},
        {"recover_in_doubt"}},
-      // At level 4 the keeper fails over by itself, and leaves no doubt.
-      {"ARecoveryIsForcedPastADeadHome", a_recovery_is_forced_past_a_dead_home, {.level = kOldestLevel}, {}},
+      {"ARecoveryIsForcedPastADeadHome", a_recovery_is_forced_past_a_dead_home, {}, {}},
       {"AKeeperSleepsWhileEtcdGoesBackToItsView",
        a_keeper_sleeps_while_etcd_goes_back_to_its_view,
        {.m = 2},
@@ -1034,11 +1040,11 @@ std::vector<Story> etcd_stories() {
        {"etcd_votes"}},
       {"HalfOfAGroupMeetsAViewInWhichEtcdVotes",
        half_of_a_group_meets_a_view_in_which_etcd_votes,
-       {.m = 2, .servers = 4, .level = 3},
+       {.m = 2, .servers = 4},
        {}},
       {"AGroupInWhichEtcdVotedGetsItsVoter",
        a_group_in_which_etcd_voted_gets_its_voter,
-       {.m = 2, .servers = 4, .fold_age_ms = 10, .level = 3},
+       {.m = 2, .servers = 4, .fold_age_ms = 10},
        {}},
       {"AVoterIsReplaced", a_voter_is_replaced, {.m = 2, .servers = 4}, {}},
       {"EtcdIsRestoredBetweenTwoLooksOfAKeeper",

@@ -1,3 +1,4 @@
+#include "admin/upgrade.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -49,13 +50,12 @@ void a_holder_is_lost_while_hands_write(Stage& stage) {
   stage.await_whole();
 }
 
-// A keeper of release 0.3.1 could take the shard, and would not cut the hands.
-void no_hands_are_hired_before_an_upgrade(Stage& stage) {
-  const size_t threads = stage.keeper().threads().size();
-  stage.keeper().is_busy = true;
-  stage.world.run_for(1s);
-  put_all(stage, stage.client(), 50, 'a');
-  expect(stage.keeper().threads().size() == threads, "the shard has one thread");
+void hands_answer_a_headcount(Stage& stage) {
+  hire_a_crew(stage, stage.client());
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  OldPrograms old;
+  expect(stage.run(find_old_programs(admin, old)).status == TESSERA_OK && old.none(),
+         "`tessera upgrade` takes no hand for an old program");
 }
 
 void hands_leave_when_the_load_has_passed(Stage& stage) {
@@ -77,9 +77,9 @@ std::vector<Story> crew_stories() {
        kQuick,
        {"no_crew_cut"}},
       {"AHolderIsLostWhileHandsWrite", a_holder_is_lost_while_hands_write, kQuick, {}},
-      {"NoHandsAreHiredBeforeAnUpgrade",
-       no_hands_are_hired_before_an_upgrade,
-       {.slots = 512, .level = kOldestLevel},
+      {"HandsAnswerAHeadcount",
+       hands_answer_a_headcount,
+       {.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 512, .level = kLowestServedLevel},
        {}},
       {"HandsLeaveWhenTheLoadHasPassed", hands_leave_when_the_load_has_passed, kQuick, {}},
   };

@@ -106,7 +106,7 @@ void a_holder_of_blocks_dies_with_etcd(Stage& stage) {
 // lost.
 template <bool kHome>
 void a_server_pauses_and_etcd_fails_in_the_commit(Stage& stage) {
-  stage.must_reach("draft follows a failed commit");
+  stage.must_reach("view drafted");
   stage.put_some();
   ServerProcess& server = kHome ? stage.home() : *stage.bystanders().back();
   if (kHome) stage.network.block(stage.etcd.machine(), stage.keeper().machine);
@@ -125,23 +125,16 @@ void a_server_pauses_and_etcd_fails_in_the_commit(Stage& stage) {
 }
 
 // etcd answers the read that goes before the commit. Then it takes the commit and falls silent, or is full.
-template <bool kIsAnEdit>
-void etcd_fails_in_a_commit_of_news(Stage& stage) {
+void etcd_fails_in_the_commit_of_a_move(Stage& stage) {
   stage.must_reach("draft follows a failed commit");
   stage.put_some();
+  const std::string home = stage.home().role.address;
+  stage.edit(
+      [&](Spec& spec) { std::ranges::find(spec.servers, home, &ServerSpec::address)->draining = true; });
+  stage.until_probe("commit that no draft can replace");
   const uint64_t revision = stage.view().revision;
-  ServerProcess& server = *stage.bystanders().back();
-  if (kIsAnEdit) {
-    stage.edit([&](Spec& spec) {
-      std::ranges::find(spec.servers, server.role.address, &ServerSpec::address)->draining = true;
-    });
-  } else {
-    server.kill();
-    server.start();
-  }
   const bool is_taken = stage.world.dice.one_in(2);
   stage.etcd.trouble.full = !is_taken;
-  stage.until_probe("commit that no draft can replace");
   if (is_taken) stage.network.block(stage.etcd.machine(), stage.keeper().machine);
   stage.world.run_for(8s);
   expect(is_taken == (stage.view().revision > revision), "etcd has taken the commit unless it is full");
@@ -426,8 +419,6 @@ void a_client_reads_a_draft_that_is_not_published(Stage& stage) {
 }  // namespace
 
 std::vector<Story> draft_stories() {
-  // From level 4 on, these commits become drafts themselves.
-  constexpr Stage::Cast kOld{.level = kOldestLevel};
   return {
       {"TheHomeDiesWhileEtcdIsSlow", the_home_dies_while_etcd_is_slow, {}, {}},
       {"TwoHomesDieWhileEtcdIsDown", two_homes_die_while_etcd_is_down, {}, {}},
@@ -458,13 +449,12 @@ std::vector<Story> draft_stories() {
        the_home_and_the_keeper_die_after_the_index_grew_without_etcd,
        {},
        {}},
-      {"TheHomePausesAndEtcdFailsInTheFence", a_server_pauses_and_etcd_fails_in_the_commit<true>, kOld, {}},
+      {"TheHomePausesAndEtcdFailsInTheFence", a_server_pauses_and_etcd_fails_in_the_commit<true>, {}, {}},
       {"AHolderOfBlocksPausesAndEtcdFailsInTheCommit",
        a_server_pauses_and_etcd_fails_in_the_commit<false>,
-       kOld,
+       {},
        {}},
-      {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, kOld, {}},
-      {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, kOld, {}},
+      {"EtcdFailsInTheCommitOfAMove", etcd_fails_in_the_commit_of_a_move, {}, {}},
       {"ADraftReachesOnlyTheServerThatItAdds",
        a_draft_reaches_only_the_server_that_it_adds,
        {.servers = 8, .groups = 2, .shards = 2},

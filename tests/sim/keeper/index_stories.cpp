@@ -173,14 +173,10 @@ void a_scan_spans_rehashes(Stage& stage) {
   }
 }
 
-void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
-  stage.must_reach("index rehashed");
-  ClientProcess& smith = stage.client();
-  stage.put(smith, "sword", "sharp");
-  smith.leave();
-  stage.until_folded();
+void lose_the_first_key(Stage& stage, int from_slot = 0) {
   const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
-  const uint64_t index = std::ranges::find_if(slots, &Slot::full) - slots.begin();
+  const uint64_t index =
+      std::ranges::find_if(slots.begin() + from_slot, slots.end(), &Slot::full) - slots.begin();
   // One wipe in 256 leaves a slot that passes its check.
   for (const size_t copy : {1, 0}) {
     while (stage.image().slots(stage.view().copies[copy])[index].intact())
@@ -189,6 +185,41 @@ void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
   stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
   stage.await_status("the key is lost",
                      [](const ClusterStatus& status) { return status.whole && status.total.lost_keys == 1; });
+}
+
+// A lost slot keeps the index in one table.
+void a_scan_starts_again_in_an_index_that_stays_one_table(Stage& stage) {
+  put_keys(stage, 0, 40);
+  stage.until_folded();
+  ClientProcess& scanner = stage.client();
+  const auto read_page = [&](uint64_t cursor, uint32_t count) {
+    std::optional<tessera_result> page;
+    scanner.submit_raw(
+        {.size = sizeof(tessera_request), .op = TESSERA_SCAN, .cursor = cursor, .count = count},
+        [&](const tessera_result& result) { page = result; });
+    stage.await("the page is read", [&] { return page.has_value(); });
+    return *page;
+  };
+  const uint64_t cursor = read_page(0, 4).cursor;
+  expect(cursor != 0, "the scan is under way");
+  lose_the_first_key(stage, 24);
+  rehash(stage);
+  expect(stage.view().index_parts.empty(), "the index is still one table");
+  stage.world.run_for(1s);  // Until the servers have the new view, scans go on in the old index.
+  const tessera_result next = read_page(cursor, 1);
+  expect(next.status == TESSERA_LOST || (next.status == TESSERA_OK && next.repeated != 0),
+         "the scan does not go on from its old place");
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+}
+
+void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
+  stage.must_reach("index rehashed");
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  smith.leave();
+  stage.until_folded();
+  lose_the_first_key(stage);
   rehash(stage);
   expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status == TESSERA_LOST,
          "it is not called absent");
@@ -374,12 +405,15 @@ std::vector<Story> index_stories() {
   };
   // An index of format 3 is one table, which the same code moves whole.
   for (Story story : std::vector(stories)) {
-    story.cast.level = kOldestLevel;
+    story.cast.created_at_format_3 = true;
     story.catches.clear();
-    if (story.play == a_scan_spans_rehashes) story.catches = {"scan_ignores_rehash"};
-    story.name += "AtLevel3";
+    story.name += "InOneTable";
     stories.push_back(std::move(story));
   }
+  stories.push_back({"AScanStartsAgainInAnIndexThatStaysOneTable",
+                     a_scan_starts_again_in_an_index_that_stays_one_table,
+                     {.fold_age_ms = 10, .created_at_format_3 = true},
+                     {"scan_ignores_rehash"}});
   return stories;
 }
 

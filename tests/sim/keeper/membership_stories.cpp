@@ -664,9 +664,6 @@ void a_second_keeper_shares_each_group(Stage& stage) {
   stage.put_some();
   stage.add_keeper();
   stage.await("both keepers have shards", [&] { return count_shards(stage).size() == 2; });
-  stage.world.run_for(2s);
-  expect(keepers_of_group_0() == 1, "at level 3 they divide the shards as release 0.3 does");
-  stage.edit([](Spec& spec) { spec.level = kLatestLevel; });
   stage.await("they share the group", [&] { return keepers_of_group_0() == 2; }, 3s);
   stage.put_some();
 }
@@ -755,7 +752,7 @@ std::vector<Story> membership_stories() {
       {"AWideClusterIsCreated", a_wide_cluster_is_created, {.servers = 24, .groups = 6, .shards = 12}, {}},
       {"ASecondKeeperSharesEachGroup",
        a_second_keeper_shares_each_group,
-       {.servers = 8, .groups = 2, .shards = 4, .level = 3},
+       {.servers = 8, .groups = 2, .shards = 4},
        {}},
       {"NoKeeperHasRoomForAllShards", no_keeper_has_room_for_all_shards, {.shards = 4}, {}},
   };

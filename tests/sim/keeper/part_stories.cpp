@@ -287,8 +287,7 @@ void an_index_of_format_3_is_cut_into_parts(Stage& stage) {
   const auto scan = stage.start(scanner, {.op = TESSERA_SCAN, .page_keys = 1});
   for (int pages = 0; pages < 15; ++pages) stage.until_sends(scanner, stage.home());
   scanner.machine.pause();
-  stage.edit([](Spec& spec) { spec.level = kLatestLevel; });
-  stage.await("the level rises", [&] { return stage.view().level() == kLatestLevel && stage.view().active; });
+  expect(stage.view().index_parts.empty(), "the index is one table");
   rehash(stage);
   expect(stage.view().index_parts.size() > 1, "the index is in parts");
   scanner.machine.resume();
@@ -363,7 +362,7 @@ std::vector<Story> part_stories() {
        {}},
       {"AnIndexOfFormat3IsCutIntoParts",
        an_index_of_format_3_is_cut_into_parts,
-       {.fold_age_ms = 60'000, .level = kOldestLevel},
+       {.fold_age_ms = 60'000, .created_at_format_3 = true},
        {}},
       {"AnIndexShrinksPartByPart", an_index_shrinks_part_by_part, kFolding, {}},
   };

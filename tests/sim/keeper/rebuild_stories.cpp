@@ -268,22 +268,6 @@ void every_keeper_helps(Stage& stage) {
   await_rest(stage);
 }
 
-void nothing_is_lent_at_level_3(Stage& stage) {
-  fill(stage, 600);
-  add_a_helper(stage);
-  fullest(stage).kill();
-  const Directory directory(stage.view().geometry());
-  for (; !is_rebuilt(stage); stage.world.run_for(10ms)) {
-    for (ServerProcess& server : stage.servers) {
-      for (uint64_t extent = 0; extent < server.region().size() / stage.view().geometry().extent_bytes;
-           ++extent) {
-        const auto entry = load<ExtentEntry>(&server.region()[directory.extent_entry(extent)]);
-        expect(LoanState::of(entry).stage == LoanState::kNotLent, "a keeper of 0.3 would cut no helper");
-      }
-    }
-  }
-}
-
 // The first verb of a message, as it leaves.
 struct Caught {
   ServerProcess* server = nullptr;
@@ -490,8 +474,6 @@ std::vector<Story> rebuild_stories() {
   longest_log.region_bytes = 64 * kMiB;
   Stage::Cast long_index = large(512 * kKiB);
   long_index.slots = 65'536;
-  Stage::Cast old = kSmall;
-  old.level = kOldestLevel;
   Stage::Cast two_parities = kSmall;
   two_parities.m = 2;
   two_parities.servers = 5;
@@ -528,7 +510,6 @@ std::vector<Story> rebuild_stories() {
       {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
       {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
       {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
-      {"NothingIsLentAtLevel3", nothing_is_lent_at_level_3, old, {"lend_beside_old_keepers"}},
       {"AHelperWritesLate", a_helper_writes_late<false>, kSmall, {"take_back_without_cut"}},
       {"AHelperOfADeadKeeperWritesLate", a_helper_writes_late<true>, kSmall, {"free_loan_without_cut"}},
       {"AHelperIsPaused", a_helper_is_paused, kSmall, {}},

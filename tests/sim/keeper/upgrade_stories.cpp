@@ -6,57 +6,34 @@ namespace tessera::sim {
 namespace {
 
 void raise_level(Stage& stage) {
-  stage.edit([](Spec& spec) { spec.level = 4; });
+  stage.edit([](Spec& spec) { spec.level = kLatestLevel; });
 }
 
 void until_raised(Stage& stage) {
-  stage.await("the shard serves at level 4",
-              [&] { return stage.view().level() == 4 && stage.view().active; });
+  stage.await("the shard serves at the new level",
+              [&] { return stage.view().level() == kLatestLevel && stage.view().active; });
   stage.world.run_for(1ms);  // For the servers to hear of it.
 }
 
-// Of the tombstones in the standby's log.
-std::vector<std::string> deleted_keys(Stage& stage) {
-  std::vector<std::string> keys;
-  for (const std::string& frame : stage.image().logged(stage.view().copies.at(1))) {
-    const Bytes record = record_of_frame(frame);
-    if (RecordCodec::peek(record.data()).tombstone) keys.emplace_back(RecordCodec::peek_key(record));
-  }
-  return keys;
-}
-
-void tombstones_get_keys(Stage& stage) {
-  stage.put_some();
-  ClientProcess& client = stage.client();
-  stage.remove(client, "item0");
-  expect(deleted_keys(stage) == std::vector<std::string>{""}, "a tombstone of level 3 has no key");
-  raise_level(stage);
-  until_raised(stage);
-  stage.remove(client, "item1");
-  expect(std::ranges::count(deleted_keys(stage), "item1") == 1, "a tombstone of level 4 has its key");
-  stage.home().kill();
-  stage.until_failover();
-  stage.expect_value("item0", "");
-  stage.expect_value("item1", "");
-}
-
-// Whoever reads the log at level 4 may rely on the keys of tombstones that arrive there.
-void a_record_of_level_3_arrives_late(Stage& stage) {
+// Whoever works at the new level may rely on it that no record of the old one arrives.
+void a_record_of_the_old_level_arrives_late(Stage& stage) {
   ClientProcess& client = stage.client("key", 10s);
-  const auto removal = stage.start(client, {.op = TESSERA_DELETE, .key = "key"});
-  bool on_its_way = false;
-  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
-    on_its_way = on_its_way || (&from == &client.machine && &to == &stage.standby().machine &&
-                                bytes.size() > frame_bytes(kRecordHeaderBytes));
-  };
-  stage.await("the tombstone is sent", [&] { return on_its_way; });
-  stage.network.on_send = nullptr;
+  const Epoch before = stage.view().epoch;
   stage.hold(client, stage.standby());
+  const auto put = stage.start(client, putting("key", "late"));
+  stage.world.run_for(5ms);
   raise_level(stage);
   until_raised(stage);
   stage.release(client, stage.standby());
-  expect(stage.finish(removal).status == TESSERA_OK, "the delete is done");
-  expect(deleted_keys(stage) == std::vector<std::string>{"key"}, "only a record of level 4 arrives");
+  expect(stage.finish(put).status == TESSERA_OK, "the put is done");
+  const std::vector<std::string> frames = stage.image().logged(stage.view().copies.at(1));
+  const auto is_the_put = [](const std::string& frame) { return frame.find("late") != std::string::npos; };
+  expect(std::ranges::any_of(frames, is_the_put), "the put is in the log");
+  for (const std::string& frame : frames) {
+    expect(!is_the_put(frame) ||
+               RecordCodec::peek_logged(record_of_frame(frame).data()).epoch != in_record(before),
+           "only a record of the new level arrives");
+  }
 }
 
 void the_home_dies_as_the_level_rises(Stage& stage) {
@@ -69,7 +46,7 @@ void the_home_dies_as_the_level_rises(Stage& stage) {
   stage.home().kill();
   expect(stage.finish(put).status == TESSERA_OK, "the put learns its fate");
   stage.expect_value("key", "in doubt");
-  expect(stage.view().level() == 4, "the failover keeps the level");
+  expect(stage.view().level() == kLatestLevel, "the failover keeps the level");
 }
 
 void the_keeper_dies_as_the_level_rises(Stage& stage) {
@@ -101,7 +78,8 @@ void etcd_stops_before_the_level_is_committed(Stage& stage) {
   stage.etcd.machine().pause();
   for (int second = 0; second < 10; ++second) {
     stage.put(client, "key", std::to_string(second));
-    expect(stage.image().published(stage.view().copies.front()).level() == 3, "no draft raises the level");
+    expect(stage.image().published(stage.view().copies.front()).level() == kLowestServedLevel,
+           "no draft raises the level");
     stage.world.run_for(1s);
   }
   stage.etcd.machine().resume();
@@ -113,18 +91,19 @@ void a_later_spec_has_a_lower_level(Stage& stage) {
   raise_level(stage);
   until_raised(stage);
   stage.edit([](Spec& spec) {
-    spec.level = 3;
+    spec.level = kLowestServedLevel;
     spec.tuning.garbage_percent = 50;
   });
   stage.await("the shard follows", [&] { return stage.view().spec.tuning.garbage_percent == 50; });
-  expect(stage.view().level() == 4, "a level never falls");
+  expect(stage.view().level() == kLatestLevel, "a level never falls");
 }
 
-// As a keeper of release 0.3 goes on doing at level 4.
+// As a keeper of the release before goes on doing at the new level.
 Task<> pulse_as_an_old_keeper(Stage& stage) {
   Peers peers(stage.operator_thread, kSecret, 1s);
   const Directory directory(stage.view().geometry());
-  for (Pulse pulse{.keeper = 1, .fitness = Fitness::kFit, .most_shards = 100};; pulse.age_ms += 50) {
+  for (Pulse pulse{.keeper = uint64_t{2} * kLowestServedLevel, .fitness = Fitness::kFit, .most_shards = 100};;
+       pulse.age_ms += 50) {
     pulse.sent_at_ms = stage.operator_thread.wall_ms();
     pulse.check = pulse.true_check();
     Round round;
@@ -154,12 +133,9 @@ void an_old_keeper_remains(Stage& stage) {
     stage.world.run_for(7s);
     return stage.run(stage.inspect()).unattended_shards();
   };
-  expect(unattended() == 2, "at level 3 it gets its share");
+  expect(unattended() == 2, "at the old level it gets its share");
   raise_level(stage);
-  stage.run(stage.coordinator->transact({.puts = {{"control/doubt", kDoubted}}}));
-  expect(unattended() == 0, "at level 4 it gets no shard");
-  expect(!stage.run(inspect_control(*stage.coordinator, stage.run(stage.inspect()))).obstacle(),
-         "nobody heeds its doubt");
+  expect(unattended() == 0, "at the new level it gets no shard");
   stage.home().kill();
   stage.until_failover();
   stage.put_some();
@@ -188,18 +164,82 @@ void the_command_finds_an_old_client(Stage& stage) {
   expect(find().connections == std::map<std::string, uint64_t>{{address, 1}}, "it finds that connection");
   link.close();
   expect(find().none(), "it has gone");
-  expect(stage.run(raise_level(admin, {})).status == TESSERA_OK && stage.view().level() == 4 &&
+  expect(stage.run(raise_level(admin, {})).status == TESSERA_OK && stage.view().level() == kLatestLevel &&
              stage.view().active,
          "the command ends when the shard serves");
+}
+
+// The view keeps only the fields that format 3 has.
+std::string at_level_3(View view) {
+  view.spec.level = kOldestLevel;
+  view.replayed_ids = {};
+  return publishable(view);
+}
+
+// Everything in etcd and on the servers is put as release 0.3 leaves it, and afterwards put back.
+void a_cluster_of_level_3_is_left_untouched(Stage& stage) {
+  stage.put_some();
+  stage.keeper().kill();
+  stage.world.run_for(1s);  // For what it has sent to arrive.
+  Etcd::Disk of_level_4 = stage.etcd.disk();
+  std::erase_if(of_level_4.items, [](const auto& item) { return item.first.starts_with(kKeeperPrefix); });
+  Etcd::Disk disk = of_level_4;
+  Spec spec = stage.view().spec;
+  spec.level = kOldestLevel;
+  disk.items.at(kSpecKey).value = archive::encode(spec);
+  stage.etcd.restore(disk);
+  const Directory directory(spec.geometry);
+  const auto publish = [&](const std::string& blob) {
+    for (ServerProcess& server : stage.servers) {
+      for (const uint16_t side : {0, 1})
+        blob.copy(&server.region()[directory.view(ShardId{0}, side)], blob.size());
+    }
+  };
+  publish(at_level_3(stage.view()));
+  const auto regions = [&] {
+    std::string all;
+    for (ServerProcess& server : stage.servers) all += bytes_in(server.region());
+    return all;
+  };
+  const std::string before = regions();
+
+  stage.add_keeper();
+  const auto names_the_step = [](const Verdict& verdict) {
+    return verdict.status != TESSERA_OK && verdict.message.find(kUpgradeFirst) != std::string::npos;
+  };
+  expect(names_the_step(stage.run(stage.inspect()).verdict), "a client refuses");
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  expect(names_the_step(stage.run(raise_level(admin, {}))), "a command refuses");
+  stage.world.run_for(10s);
+  expect(regions() == before, "no server is written to");
+  const auto value = [](const auto& item) { return std::tie(item.first, item.second.value); };
+  expect(std::ranges::equal(stage.etcd.disk().items, disk.items, {}, value, value), "etcd is not written to");
+
+  publish(publishable(stage.view()));
+  stage.etcd.restore(of_level_4);
+  stage.await_whole();
+  stage.put_some();
+}
+
+// A keeper that is left over from this release must not stop those of the next.
+void the_spec_gets_a_level_that_the_keeper_cannot_read(Stage& stage) {
+  const std::string known = stage.etcd.disk().items.at(kSpecKey).value;
+  const std::string later = archive::encode(stage.view().spec, kLatestLevel + 1);
+  expect(stage.run(stage.coordinator->commit(kSpecKey, later, known)), "the spec is stored");
+  stage.world.run_for(10s);
+  expect(stage.etcd.disk().items.at(kDoubtKey).value != kDoubted, "it does not take etcd for an old copy");
+  expect(stage.run(stage.coordinator->commit(kSpecKey, known, later)), "the spec is put back");
 }
 
 }  // namespace
 
 std::vector<Story> upgrade_stories() {
-  const Stage::Cast old{.level = 3};
+  const Stage::Cast old{.level = kLowestServedLevel};
   return {
-      {"TombstonesGetKeys", tombstones_get_keys, old, {}},
-      {"ARecordOfLevel3ArrivesLate", a_record_of_level_3_arrives_late, old, {"raise_without_fence"}},
+      {"ARecordOfTheOldLevelArrivesLate",
+       a_record_of_the_old_level_arrives_late,
+       old,
+       {"raise_without_fence"}},
       {"TheHomeDiesAsTheLevelRises", the_home_dies_as_the_level_rises, old, {}},
       {"TheKeeperDiesAsTheLevelRises", the_keeper_dies_as_the_level_rises, old, {}},
       {"EtcdStopsAsTheLevelRises", etcd_stops_as_the_level_rises, old, {}},
@@ -207,10 +247,18 @@ std::vector<Story> upgrade_stories() {
       {"ALaterSpecHasALowerLevel", a_later_spec_has_a_lower_level, old, {}},
       {"AnOldKeeperRemains",
        an_old_keeper_remains<true>,
-       {.shards = 4, .level = 3},
-       {"old_keeper_gets_shards", "old_keeper_raises_doubt"}},
-      {"AKeeperStartsBesideAnOldOne", an_old_keeper_remains<false>, {.shards = 4, .level = 3}, {}},
+       {.shards = 4, .level = kLowestServedLevel},
+       {"old_keeper_gets_shards"}},
+      {"AKeeperStartsBesideAnOldOne",
+       an_old_keeper_remains<false>,
+       {.shards = 4, .level = kLowestServedLevel},
+       {}},
       {"TheUpgradeFindsAnOldClient", the_command_finds_an_old_client, old, {}},
+      {"AClusterOfLevel3IsLeftUntouched",
+       a_cluster_of_level_3_is_left_untouched,
+       {.created_at_format_3 = true},
+       {"keeper_serves_level_3"}},
+      {"TheSpecGetsALevelThatTheKeeperCannotRead", the_spec_gets_a_level_that_the_keeper_cannot_read, {}, {}},
   };
 }
 

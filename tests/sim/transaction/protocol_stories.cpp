@@ -381,12 +381,6 @@ void trades_fill_a_cluster(Stage& stage) {
   expect(!has_guard(stage), "no key stays locked");
 }
 
-void level_3_refuses_transactions(Stage& stage) {
-  Trader owner(stage);
-  for (const Steps& steps : {owner.prepare(), count_both("a", "b"), Steps{step(TESSERA_GET, "anchor")}})
-    expect(owner.call(steps).status == TESSERA_INVALID && !has_guard(stage), "format 3 has no guards");
-}
-
 void a_commit_gives_two_keys_one_life(Stage& stage) {
   Trader reader(stage);
   Trader owner(stage);
@@ -577,7 +571,6 @@ std::vector<Story> transaction_stories() {
       {"WritesThatWaitKeepTheirOrder", writes_that_wait_keep_their_order, {}, {"write_overtakes_held"}},
       {"DecisionsFillAnAnchor", decisions_fill_an_anchor, {.k = 1, .log_bytes = 128 * kKiB}},
       {"TradesFillACluster", trades_fill_a_cluster, {.fold_age_ms = 200, .max_segments = 16}},
-      {"Level3RefusesTransactions", level_3_refuses_transactions, {.level = 3}},
       {"ACommitGivesTwoKeysOneLife", a_commit_gives_two_keys_one_life, kLongLog, {"life_from_each_write"}},
       {"AKeeperIsReplacedAfterAnOwnerHasDied",
        a_keeper_is_replaced_after_an_owner_has_died,
