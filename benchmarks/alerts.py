@@ -131,7 +131,7 @@ def two_servers_die(drill: Drill) -> None:
     tessera("accept-loss", "--yes")
     drill.began = time.monotonic()
     drill.expect("TesseraAwaitingRestore")
-    tessera("restore", drill.folder / "monday.backup", "--keep-existing")
+    tessera("restore", drill.folder / "monday.backup", "--keep-existing", "--without-archive")
     tessera("wait")
     tessera("remove-server", *map(drill.address, dead))
 

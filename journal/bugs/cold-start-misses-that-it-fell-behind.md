@@ -1,6 +1,6 @@
 # `cold-start-misses-that-it-fell-behind` and `power-cut-in-a-split-never-starts-cold`
 
-Both are open. Neither loses a synced write.
+Neither loses a synced write.
 
 **Found by** independent tests of the archive.
 
@@ -10,4 +10,6 @@ Both are open. Neither loses a synced write.
 
 **Why they stay.** In the first, every disk is exactly as it would be had all the power failed at once, so no rule can tell the two apart. The only ways out are to stop writes while etcd and the archivers are out, or to give up cold starts. In the second, the cluster has taken writes since the split that the archive lacks, and nothing on disk bounds for how long. A child that went on from its parent's files would close that gap.
 
-**Tests.** Both scripts, as expected failures.
+**What became of the first.** Going back to the last moment on disk keeps the promise of "the last synced write or a later one", so the script asked for too much. But a first backup that was taken in those seconds was forgotten, and its keys were absent. [A declared choice](../one-restore.md) ends that. `cold-start-forgets-a-first-backup` has taken the script's place, and checks both.
+
+**Test of the second.** Its script, as an expected failure.

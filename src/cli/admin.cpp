@@ -74,7 +74,9 @@ void Admin::create(const Spec& spec) {
   require(create_cluster(loop_, coordinator_, spec, config_.client.secret));
 }
 
-void Admin::edit(const SpecEdit& change) { require_ok(loop_.run(operator_.edit(change))); }
+void Admin::edit(const SpecEdit& change) { require_ok(try_edit(change)); }
+
+Verdict Admin::try_edit(const SpecEdit& change) { return loop_.run(operator_.edit(change)); }
 
 std::string Admin::read_note(const std::string& key) {
   const auto entries = loop_.run(coordinator_.list(key));
@@ -82,9 +84,9 @@ std::string Admin::read_note(const std::string& key) {
   return value_of(*entries);
 }
 
-void Admin::write_notes(std::vector<Coordinator::Pair> notes) {
-  if (!loop_.run(coordinator_.transact({.puts = std::move(notes)})))
-    fail(kUnavailable, coordinator_.last_error());
+void Admin::write_note(const std::string& key, const std::string& value) {
+  if (!loop_.run(coordinator_.commit(key, value, read_note(key))) && read_note(key) != value)
+    fail(kUnavailable, "etcd did not store " + key + ". Run this again");
 }
 
 void Admin::recover_etcd(Assurances assurances) {

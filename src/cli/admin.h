@@ -31,9 +31,11 @@ class Admin {
   Spec spec();
   void create(const Spec& spec);
   void edit(const SpecEdit& change);
+  Verdict try_edit(const SpecEdit& change);  // It does not end the command.
   // Of a key in etcd. The empty value stands for an absent one.
   std::string read_note(const std::string& key);
-  void write_notes(std::vector<Coordinator::Pair> notes);
+  // It commits over the value that it has read, so that a put which is delayed cannot undo a later one.
+  void write_note(const std::string& key, const std::string& value);
   // Makes until() wait for the spec that is in etcd now, if etcd answers.
   void await_stored_spec();
   ClusterStatus until(Pending pending, Patience patience);

@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "admin/accept_loss.h"
+#include "admin/cold_start.h"
 #include "admin/servers.h"
+#include "cli/archive_notes.h"
 #include "cli/commands.h"
 #include "cli/open_loss.h"
 #include "cli/progress.h"
@@ -227,7 +229,8 @@ bool would_give_up_an_archive(Admin& admin, const ClusterStatus& status) {
     return shard.has_new_losses() ||
            (shard.report.lost_keys != 0 && shard.losses_settled == shard.losses_accepted);
   };
-  return may_have_an_archive(admin, is_new) &&
+  // After a loss of everything, etcd may be older than the archive.
+  return (is_new || has_lost_everything(status) || !spec.archiving.archivers.empty()) &&
          (awaits_archive(status, spec) || std::ranges::any_of(status.shards, has_more));
 }
 
@@ -263,12 +266,12 @@ void accept_loss(const Options& options) {
   }
   if (options.no_backup && !options.without_archive && would_give_up_an_archive(admin, found)) {
     fail(kNotApplied,
-         "nothing was changed. The archive may have those keys, so run this without --no-backup, and then "
-         "restore the archive with --keep-existing. To give its keys up too, add --without-archive");
+         "nothing was changed. An archive may have those keys, so run this without --no-backup, and then "
+         "restore the archive. If there is none, or to give its keys up too, add --without-archive");
   }
   // A new loss would also take any archived key that has been damaged since the refill.
   if (const uint64_t refilled = admin.spec().refill.loss;
-      refilled != 0 && options.no_backup && !options.without_archive && may_have_an_archive(admin, false)) {
+      refilled != 0 && options.no_backup && !options.without_archive) {
     settle_loss(admin, refilled, options.waiting.waits());
     std::cout << "The keys that awaited a backup become absent.\n";
     return;
@@ -286,12 +289,14 @@ void accept_loss(const Options& options) {
   std::cout << (options.no_backup
                     ? "The loss is accepted, and those keys become absent.\n"
                     : "The loss is accepted. Those keys answer \"lost\", and take no writes, until "
-                      "`tessera restore FILE --keep-existing` has finished.\n");
+                      "`tessera restore` has finished.\n");
 }
 
 void recover_etcd(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
   admin.recover_etcd(options.assurances);
+  // The servers do not hold the choice.
+  let_undeclared_keys_await_backup(admin);
   std::cout << "etcd agrees with the memory servers again. Keepers resume by themselves.\n";
   if (const size_t waiting = admin.count_unproven_shards(); waiting != 0) {
     std::cerr

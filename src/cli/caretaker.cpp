@@ -4,9 +4,9 @@
 #include "admin/cold_start.h"
 #include "archive/scrub.h"
 #include "backup/crew.h"
-#include "backup/restore.h"
 #include "backup/snapshot_source.h"
-#include "cli/open_loss.h"
+#include "cli/archive_notes.h"
+#include "cli/restore_steps.h"
 #include "cli/status_text.h"
 #include "net/stop_signals.h"
 
@@ -154,9 +154,7 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
   const uint64_t id = cluster_id_ = status.geometry.cluster_id;
   if (!has_lost_everything(status)) return std::nullopt;
   if (status.spec.archiving.archivers.empty()) {
-    const std::optional<Line> line = read_line(disk_, id);
-    if (!line) return std::nullopt;
-    note_unlisted_archive(admin, line->time());
+    if (!read_line(disk_, id)) return std::nullopt;
     return "it has a copy, but etcd lists no archiver";
   }
   if (auto hope = find_hope(status)) return hope;
@@ -183,12 +181,13 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
   uint64_t loss = judged.losses_accepted;
   if (std::ranges::any_of(status.shards, &ShardStatus::has_new_losses)) {
     settings_.log("every shard has lost its memory, and will be loaded from the archive");
-    admin.edit([&](Spec& spec) -> Failure {
+    const Verdict verdict = admin.try_edit([&](Spec& spec) -> Failure {
       if (spec.losses_accepted != judged.losses_accepted && !own.is_open(spec)) return kAcceptedByOthers;
       loss = accept_listed_loss(status, {}, spec);
       own.note(spec);
       return {};
     });
+    if (verdict.status != TESSERA_OK) return verdict.message;
   }
   load(admin, id, loss, all.named);
   return std::nullopt;
@@ -214,20 +213,24 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
         return "the keepers are giving up what is lost";
       },
       {.limit = backup::kPatience});
-  ClientSettings client = admin.config().client;
-  client.refills = true;
-  client.last_loss = loss;
-  backup::Restored tally;
-  backup::restore(client, source, std::min<uint64_t>(threads, 1 + (source.file_bytes() / (16 * kMiB))), false,
-                  true, tally);
-  const Spec spec = admin.spec();
-  if (spec.losses_accepted != loss) throw std::runtime_error("another loss has been accepted meanwhile");
-  const Prefixes prefixes = source.snapshot().whole_prefixes({spec.archiving.prefixes}).value_or(Prefixes());
-  if (source.snapshot().was_backed_up) note_backup(admin);
-  if (settings_.no_backup) settle_loss(admin, loss);
-  const bool has_ended = settings_.no_backup || finish_refill(admin, {loss, prefixes});
+  const OpenLoss open = await_open_loss(admin.config());
+  recovery::Situation situation = situation_of(open, &admin);
+  if (open.number != loss || situation.stage != recovery::Stage::kAllLost)
+    throw std::runtime_error("an operator has taken over");
+  situation.others_are_absent = other_keys_of(admin, source.snapshot().was_backed_up) == OtherKeys::kAbsent;
+  const recovery::Plan plan =
+      plan_restore(situation, {.archive = true, .finish = settings_.no_backup, .archive_is_own = true},
+                   {.archived = source.snapshot().whole_prefixes({situation.listed})});
+  if (plan.verdict.status != TESSERA_OK) throw std::runtime_error(plan.verdict.message);
+  backup::StepTaker taker(
+      {.config = admin.config(),
+       .threads = static_cast<unsigned>(std::min<uint64_t>(threads, 1 + (source.file_bytes() / (16 * kMiB)))),
+       .archive = &source},
+      open);
+  taker.take(plan);
+  const bool has_ended = plan.has(recovery::Step::Kind::kSettle);
   ++cold_starts_;
-  settings_.log("loaded " + count_text(tally.written, "key") + ", and the cluster serves again" +
+  settings_.log("loaded " + count_text(taker.tally().written, "key") + ", and the cluster serves again" +
                 (has_ended ? "" : std::string(". ") + kOthersAwaitBackup));
 }
 

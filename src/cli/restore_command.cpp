@@ -1,17 +1,47 @@
 // `tessera restore`.
 #include <fmt/chrono.h>
 
-#include <unordered_set>
-
 #include "backup/filtered_source.h"
+#include "backup/origin.h"
+#include "cli/archive_notes.h"
+#include "cli/bulk_command.h"
 #include "cli/commands.h"
-#include "cli/restore_share.h"
+#include "cli/restore_steps.h"
 #include "keeperd/commands.h"
 
 namespace tessera::backup {
 namespace {
 
-using Flags = RestoreFlags;
+using recovery::Stage;
+using recovery::Step;
+
+struct Flags : BulkFlags {
+  std::vector<std::string> names;
+  std::vector<std::string> archives;
+  bool overwrite = false;
+  bool keep_existing = false;
+  bool check = false;
+  bool finish = false;
+  bool allow_older = false;
+  bool allow_torn = false;
+  bool without_archive = false;
+  std::vector<std::string> keys;
+  std::vector<std::string> prefixes;
+  std::string at;
+
+  bool chooses() const { return !keys.empty() || !prefixes.empty(); }
+  bool is_whole() const { return part.count == 1 && !chooses(); }
+  bool wants(Bytes key) const {
+    return !chooses() || std::ranges::count(keys, key) != 0 ||
+           std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
+  }
+};
+
+Secret secret() { return keeper::require_config().client.secret; }
+
+void require(const Verdict& verdict) {
+  if (verdict.status != TESSERA_OK) throw Failure(verdict.status, verdict.message);
+}
 
 uint64_t parse_time(const std::string& text) {
   std::smatch parts;
@@ -41,284 +71,212 @@ void check(const Flags& flags, Origin& origin) {
                            origin.event(), fmt::gmtime(origin.time_ms() / 1000));
 }
 
-// The chosen keys go back to what they were, so those that have come since are deleted.
-void put_back(const Flags& flags, const Config& config, Source& source, const Prefixes& whole,
-              const Prefixes& left_out, Restored& tally) {
+// The chosen keys go back to what they were, so those that have come since are deleted. A key with a prefix
+// in `whole` did not exist if the source lacks it.
+void put_back(const Flags& flags, const ClientSettings& client, Source& source, const Step& step,
+              const Prefixes& whole, Restored& tally) {
   std::mutex mutex;
   std::unordered_set<std::string> seen;
   const auto choose = [&](Bytes key) {
-    if (!flags.wants(key)) return false;
+    if (!flags.wants(key) || !step.has(key)) return false;
     const std::scoped_lock held(mutex);
     seen.emplace(key);
     return true;
   };
   FilteredSource chosen(source, choose, true);
-  restore(config.client, chosen, flags.threads, flags.overwrite, false, tally);
+  restore(client, chosen, flags.threads, flags.overwrite, false, tally);
   if (!flags.overwrite) return;
   uint64_t spared = 0;
   const auto is_new = [&](Bytes key) {
-    if (has_prefix(left_out, key) || seen.contains(std::string(key))) return false;
+    if (!step.has(key) || seen.contains(std::string(key))) return false;
     spared += has_prefix(whole, key) ? 0 : 1;
     return has_prefix(whole, key);
   };
   std::vector<std::string> named;
   std::ranges::copy_if(flags.keys, std::back_inserter(named), is_new);
-  uint64_t deleted = delete_keys(config.client, std::move(named));
-  for (const std::string& prefix : flags.prefixes)
-    deleted += sweep(config.client, prefix, Sweep::kAllKeys, is_new);
+  uint64_t deleted = delete_keys(client, std::move(named));
+  for (const std::string& prefix : flags.prefixes) deleted += sweep(client, prefix, Sweep::kAllKeys, is_new);
   std::cout << fmt::format("deleted {} keys that did not exist then\n", deleted);
   if (spared > 0) std::cout << fmt::format("left {} keys that may not have been archived then\n", spared);
 }
 
-// A new cluster or an old etcd cannot tell a backup's restore which keys the archive has. So the archive
-// replaces whatever it finds of its prefixes, none of which a client has seen.
-void replace_unseen_keys(const Flags& flags, ClientSettings client, Source& source, const Prefixes& whole,
-                         Restored& tally) {
-  client.refills = false;
-  client.replaces = true;
-  std::unordered_set<std::string> stale;
-  sweep(client, "", Sweep::kAllKeys, [&](Bytes key) {
-    if (has_prefix(whole, key)) stale.emplace(key);
-    return false;
-  });
-  std::mutex mutex;
-  const auto strike_off = [&, has_none = stale.empty()](Bytes key) {
-    if (has_none) return true;
-    const std::scoped_lock held(mutex);
-    stale.erase(std::string(key));
-    return true;
-  };
-  FilteredSource all(source, strike_off, !stale.empty());
-  restore(client, all, flags.threads, true, true, tally);
-  delete_keys(client, {stale.begin(), stale.end()});
-}
-
-// Whether the loss must stay open for an archive whose prefixes etcd does not know.
-bool may_await_an_archive(const Flags& flags, cli::Admin& admin, const cli::OpenLoss& loss) {
-  const bool is_unknown = loss.is_of_new_cluster || (loss.took_all && loss.spec.archiving.archivers.empty());
-  return is_unknown && loss.awaits_archive() && !flags.without_archive &&
-         cli::may_have_an_archive(admin, loss.is_of_new_cluster);
-}
-
-// What a restore writes to a lost key keeps any better copy out. So it must have every confirmed write.
-void insist_on_latest(const Flags& flags, const cli::OpenLoss& loss, Origin& origin, archiver::Wish& wish) {
-  const bool is_own = origin.is_archive_of(loss.spec.geometry.cluster_id);
-  if (is_own) {
-    wish.listed = loss.spec.archiving.archivers;
-    origin.archive().consult(wish.listed, keeper::require_config().client.secret);
+class Restoration {
+ public:
+  // Either source may be null.
+  Restoration(const Flags& flags, Origin* backup, Origin* archive)
+      : flags_(flags), backup_(backup), archive_(archive), loss_(cli::await_open_loss(config_)) {
+    // Parts may run on machines that do not know etcd.
+    const bool needs_etcd = flags.is_whole() || (archive != nullptr && !loss_.took_all);
+    if (loss_.number != 0 && (needs_etcd || !config_.etcd.empty()))
+      admin_.emplace(keeper::require_config_with_etcd());
+    situation_ = cli::situation_of(loss_, admin_ ? &*admin_ : nullptr);
   }
-  if (flags.allow_older || loss.is_of_new_cluster) return;
-  cli::Admin admin(keeper::require_config_with_etcd());
-  if (!is_own && cli::may_have_an_archive(admin, false)) {
-    throw Failure(
-        TESSERA_INVALID,
-        fmt::format("this cluster's own archive is {:016x}. Another may lack synced writes, which only "
-                    "`--allow-older` accepts",
-                    loss.spec.geometry.cluster_id));
+
+  void run() {
+    // The refusals come first, because checking a large file takes a long time.
+    require(check_order(situation_, order()));
+    require_a_choice_for_existing_keys();
+    const recovery::Files files = read_files();
+    const recovery::Plan plan = plan_restore(situation_, order(), files);
+    require(plan.verdict);
+    carry_out(plan, files);
+    tell_what_is_left(plan);
   }
-  wish.dropped_at_ms = cli::archiver_dropped_at(admin);
-}
 
-// Once a loss has ended, a key that is in the archive and not in the cluster has been deleted.
-void require_lost_keys(const Flags& flags, const Origin& origin, const cli::OpenLoss& loss) {
-  if (!origin.is_archive() || flags.overwrite || !flags.at.empty() || loss.awaits_archive()) return;
-  if (!origin.is_archive_of(loss.spec.geometry.cluster_id) && loss.spec.starts_lost == 0) return;
-  throw Failure(TESSERA_CONFLICT,
-                "no key awaits a restore from the archive, so nothing was restored. To bring back keys that "
-                "have been deleted or given up, name their time with --at");
-}
-
-void check_flags(const Flags& flags, const Config& config, const Origin& origin, const cli::OpenLoss& loss) {
-  const bool needs_no_keys = !flags.overwrite && !flags.keep_existing;
-  if (needs_no_keys && !flags.is_whole())
-    throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
-  require_lost_keys(flags, origin, loss);
-  // etcd may be older than the archive, so its silence proves nothing.
-  if (!origin.is_archive() && loss.took_all && loss.awaits_archive() && !flags.without_archive &&
-      loss.spec.archiving.archivers.empty()) {
-    throw Failure(TESSERA_INVALID,
-                  "nothing was restored. Name each copy of the archive with --archive, or pass "
-                  "--without-archive if there is none");
+ private:
+  recovery::Order order() const {
+    return {.backup = backup_ != nullptr,
+            .archive = archive_ != nullptr,
+            .finish = flags_.finish,
+            .without_archive = flags_.without_archive,
+            .in_parts = flags_.part.count > 1,
+            .chooses = flags_.chooses(),
+            .overwrite = flags_.overwrite,
+            .keep_existing = flags_.keep_existing,
+            .of_the_past = !flags_.at.empty(),
+            .allows_torn = flags_.allow_torn,
+            .archive_is_own = archive_ != nullptr && archive_->is_archive_of(loss_.spec.geometry.cluster_id)};
   }
-  if (!origin.is_archive() && follows_a_loss(flags, loss) && loss.spec.starts_lost != 0 &&
-      loss.spec.archiving.archivers.empty()) {
-    throw Failure(
-        TESSERA_CONFLICT,
-        "the restore for which this cluster was created has ended, so nothing was restored. To bring "
-        "back keys that have been deleted since the backup, pass --without-archive");
-  }
-  if (needs_no_keys && cluster_has_keys(config.client)) {
-    throw Failure(TESSERA_CONFLICT,
-                  "the cluster already has keys, so nothing was restored. Pass --overwrite to "
-                  "replace those that the file also has, or --keep-existing to leave them");
-  }
-}
 
-void tell_next_step(const Flags& flags, const cli::OpenLoss& loss, const Origin& origin,
-                    const Prefixes& left_out) {
-  if (!left_out.empty() && loss.awaits_archive()) {
-    std::cout << "The archived keys were left out, and the loss is still open. Now restore the archive with "
-                 "--keep-existing. If it is gone, restore this backup again with --keep-existing "
-                 "--without-archive.\n";
-  } else if (flags.is_whole() && !origin.is_archive()) {
-    std::cout << "The loss is still open. If the old cluster had an archive, now restore that with "
-                 "--keep-existing. "
-                 "Otherwise run `tessera restore --finish --without-archive`.\n";
-  } else if (flags.is_whole()) {
-    std::cout << cli::kOthersAwaitBackup << ".\n";
-  } else {
-    std::cout << "Once all the keys are back, run `tessera restore --finish`.\n";
-  }
-}
-
-// A new etcd knows of no backup, so the archive's restore would end the loss between two parts.
-std::unique_ptr<cli::Admin> announce_part(const Flags& flags, const Config& config,
-                                          const cli::OpenLoss& loss) {
-  if (loss.number == 0 || flags.part.count == 1 || (!loss.is_of_new_cluster && config.etcd.empty()))
-    return {};
-  auto admin = std::make_unique<cli::Admin>(keeper::require_config_with_etcd());
-  cli::note_backup(*admin);
-  return admin;
-}
-
-void restore_from(const Flags& flags, Origin& origin) {
-  const Clock::time_point started = Clock::now();
-  archiver::Wish wish = wish_of(flags);
-  Config config = keeper::require_config();
-  const cli::OpenLoss loss = cli::await_open_loss(config);
-  const bool is_awaited = origin.is_archive() ? loss.awaits_archive() : loss.number != 0;
-  std::optional<cli::Admin> admin;
-  if (is_awaited && flags.is_whole()) admin.emplace(keeper::require_config_with_etcd());
-  // They come first, because checking a large file takes a long time.
-  check_flags(flags, config, origin, loss);
-  const std::unique_ptr<cli::Admin> part_admin = announce_part(flags, config, loss);
-
-  config.client.last_loss = loss.last_number;
-  config.client.refills = origin.is_archive() && is_awaited && !flags.overwrite;
-  wish.latest = config.client.refills && !loss.took_all;
-  if (wish.latest) wish.views = loss.views;
-  wish.passes = loss.passes;
-  if (is_awaited && flags.at.empty() && origin.is_archive()) insist_on_latest(flags, loss, origin, wish);
-  origin.verify(wish, flags.part, flags.threads);
-
-  const Share share = find_share(flags, config, loss, origin);
-  const Prefixes& whole = share.whole;
-  const Prefixes& left_out = share.left_out;
-  if (part_admin) cli::note_part(*part_admin, flags.part, {loss.number, left_out, origin.time_ms()});
-  if (admin && origin.knows_of_backup()) cli::note_backup(*admin);
-  const auto is_own = std::bind_front(&Share::has, &share);
-  SharedSource source(origin.source(), share);
-  Restored tally;
-  try {
-    if (!flags.keep_existing && flags.is_whole()) sweep(config.client, "", Sweep::kIdsOfAbsentKeys, is_own);
-    if (flags.chooses()) {
-      put_back(flags, config, source, whole, left_out, tally);
-    } else if (share.replaces) {
-      replace_unseen_keys(flags, config.client, source, whole, tally);
-    } else {
-      restore(config.client, source, flags.threads, flags.overwrite, loss.number != 0, tally);
+  void require_a_choice_for_existing_keys() const {
+    if (flags_.overwrite || flags_.keep_existing || flags_.finish || !flags_.archives.empty()) return;
+    if (!flags_.is_whole())
+      throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
+    if (situation_.stage != Stage::kAllLost && situation_.stage != Stage::kEnding &&
+        cluster_has_keys(config_.client)) {
+      throw Failure(TESSERA_CONFLICT,
+                    "the cluster already has keys, so nothing was restored. Pass --overwrite to "
+                    "replace those that the file also has, or --keep-existing to leave them");
     }
-  } catch (const Failure& failure) {
-    throw Failure(
-        failure.status(),
-        fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again with {}",
-                    failure.what(), tally.written.load(), origin.keys(),
-                    flags.overwrite ? "--overwrite" : "--keep-existing"));
   }
-  // Its keys may be among those that have been written.
-  if (cli::await_open_loss(config).number > loss.number) {
-    throw Failure(TESSERA_UNAVAILABLE,
-                  "a loss was accepted while the restore ran. Run it again with --keep-existing");
-  }
-  const bool has_ended =
-      admin && (origin.is_archive() ? cli::finish_refill(*admin, {loss.number, whole})
-                                    : cli::finish_backups_restore(
-                                          *admin, {loss.number, left_out, origin.time_ms()},
-                                          may_await_an_archive(flags, *admin, loss), !flags.keep_existing));
-  std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
-                           tally.expired.load(), tally.kept.load(),
-                           speed(origin.source().file_bytes(), started));
-  if (loss.number == 0 && !left_out.empty())
-    std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
-                 "deleted.\n";
-  if (share.is_repeat) cli::note_last_step(admin.emplace(config), {});
-  if (share.yields)
-    std::cout
-        << "The archive is older than the backup or the prefixes, so some keys were left to the backup.\n";
-  if (is_awaited && !has_ended) tell_next_step(flags, loss, origin, left_out);
-}
 
-// No client has seen a key since the loss of all, so whatever an earlier restore has left may be replaced. The
-// files alone decide which source a prefix comes from, and so a repeat decides the same.
-void restore_both(const Flags& flags, Origin& backup, Origin& archive) {
-  if (backup.is_archive() || !archive.is_archive() || !flags.is_whole())
-    throw Failure(TESSERA_INVALID, "--archive takes an archive, beside a whole backup");
-  cli::Admin admin(keeper::require_config_with_etcd());
-  const cli::OpenLoss loss = cli::await_open_loss(admin.config());
-  if (!loss.took_all || !loss.awaits_archive())
-    throw Failure(TESSERA_CONFLICT, "--archive needs a cluster that has lost all its keys and awaits them");
-  archiver::Wish wish = wish_of(flags);
-  backup.verify(wish, {}, flags.threads);
-  insist_on_latest(flags, loss, archive, wish);
-  archive.verify(wish, {}, flags.threads);
-  const std::optional<Prefixes> whole = archive.whole_prefixes({backup.archiving().prefixes});
-  if (!whole) throw Failure(TESSERA_INVALID, "these files of 0.4.0 do not name their prefixes");
-  const Prefixes archived = archive.time_ms() >= backup.time_ms() ? *whole : Prefixes();
+  recovery::Files read_files() {
+    recovery::Files files;
+    if (situation_.stage == Stage::kEnding && flags_.is_whole()) return files;
+    std::vector<Prefixes> guesses{situation_.listed};
+    if (backup_ != nullptr) {
+      archiver::Wish wish = wish_of(flags_);
+      if (archive_ != nullptr) wish.until_ms = UINT64_MAX;
+      backup_->verify(wish, flags_.part, flags_.threads);
+      files.backup_ms = backup_->time_ms();
+      files.backup_is_scan = backup_->is_scan();
+      guesses.push_back(backup_->archiving().prefixes);
+    }
+    if (archive_ == nullptr || (!flags_.archives.empty() && !awaits_archive(situation_))) return files;
+    archive_->verify(wish_for_archive(), {}, flags_.threads);
+    files.archive_ms = archive_->time_ms();
+    files.archived = archive_->whole_prefixes(guesses);
+    situation_.others_are_absent =
+        admin_ && cli::other_keys_of(*admin_, archive_->knows_of_backup()) == OtherKeys::kAbsent;
+    return files;
+  }
 
-  ClientSettings client = admin.config().client;
-  client.last_loss = loss.last_number;
-  Restored tally;
-  const Share of_backup{.left_out = archived};
-  SharedSource rest(backup.source(), of_backup);
-  restore(client, rest, flags.threads, true, true, tally);
-  if (!archived.empty()) {
-    replace_unseen_keys(flags, client, archive.source(), archived, tally);
-  } else if (backup.is_scan()) {
-    const Share only_ids{.own = {}, .adds_ids = true};
-    SharedSource ids(archive.source(), only_ids);
-    client.refills = true;
-    restore(client, ids, flags.threads, false, true, tally);
+  archiver::Wish wish_for_archive() {
+    archiver::Wish wish = wish_of(flags_);
+    wish.latest = situation_.stage == Stage::kSomeLost && (!flags_.overwrite || backup_ != nullptr);
+    if (wish.latest) wish.views = loss_.views;
+    wish.passes = loss_.passes;
+    if (awaits_archive(situation_) && flags_.at.empty()) insist_on_latest(wish);
+    return wish;
   }
-  if (cli::await_open_loss(admin.config()).number > loss.number)
-    throw Failure(TESSERA_UNAVAILABLE, "a loss was accepted while the restore ran. Run it again");
-  cli::note_backup(admin);
-  cli::settle_loss(admin, loss.number);
-  std::cout << fmt::format("restored {} keys, and took {} prefixes from the archive\n", tally.written.load(),
-                           archived.size());
-}
 
-void finish(const Flags& flags) {
-  cli::Admin admin(keeper::require_config_with_etcd());
-  const cli::OpenLoss loss = cli::await_open_loss(admin.config());
-  if (loss.number == 0) throw Failure(TESSERA_CONFLICT, "nothing awaits a restore");
-  const cli::BackupsPart parts =
-      cli::parts_so_far(admin, loss.number).value_or(cli::BackupsPart{loss.number});
-  cli::BackupsPart part = cli::backups_part(admin, loss.number).value_or(parts);
-  part.left_out = left_to_the_archive(flags, loss, part.left_out);
-  if (!flags.without_archive && !covers(part.left_out, parts.left_out)) {
-    throw Failure(
-        TESSERA_CONFLICT,
-        "the backup's parts have left keys to the archive that it lacks, so restore each part again. "
-        "To give those keys up, add --without-archive");
+  // What a restore writes to a lost key keeps any better copy out. So it must have every confirmed write.
+  void insist_on_latest(archiver::Wish& wish) {
+    const bool is_own = order().archive_is_own;
+    if (is_own) {
+      wish.listed = loss_.spec.archiving.archivers;
+      archive_->archive().consult(wish.listed, secret());
+    }
+    if (flags_.allow_older || loss_.is_of_new_cluster) return;
+    if (!is_own && (loss_.took_all || !situation_.listed.empty())) {
+      throw Failure(TESSERA_INVALID,
+                    fmt::format("this cluster's own archive is {:016x}. Another may lack synced writes, "
+                                "which only `--allow-older` accepts",
+                                loss_.spec.geometry.cluster_id));
+    }
+    if (admin_) wish.dropped_at_ms = cli::archiver_dropped_at(*admin_);
   }
-  if (!cli::finish_backups_restore(admin, part, may_await_an_archive(flags, admin, loss), false)) {
-    throw Failure(TESSERA_CONFLICT,
-                  "the loss stays open until the archive has been restored with --keep-existing. If there is "
-                  "none, or to give its keys up, add --without-archive");
+
+  void carry_out(const recovery::Plan& plan, const recovery::Files& files) {
+    const auto source_of = [&](Origin* origin, std::initializer_list<Step::Kind> steps) {
+      return std::ranges::any_of(steps, std::bind_front(&recovery::Plan::has, &plan)) ? &origin->source()
+                                                                                      : nullptr;
+    };
+    const StepTaker::Job job{
+        config_, flags_.threads, source_of(backup_, {Step::Kind::kLoadBackup}),
+        source_of(archive_, {Step::Kind::kLoadArchive, Step::Kind::kAddArchivedIds}),
+        !flags_.keep_existing && flags_.is_whole() && (flags_.overwrite || flags_.archives.empty())};
+    StepTaker taker(job, loss_);
+    Restored chosen;
+    const Restored& tally = flags_.chooses() ? chosen : taker.tally();
+    try {
+      if (flags_.chooses()) {
+        const Step& step = plan.steps.front();
+        put_back(flags_, settings_for(step.manner, config_.client, loss_),
+                 job.backup != nullptr ? *job.backup : *job.archive, step,
+                 job.backup != nullptr ? Prefixes{""} : files.archived.value_or(Prefixes()), chosen);
+        taker.require_same_loss();
+      } else {
+        taker.take(plan);
+      }
+    } catch (const Failure& failure) {
+      const uint64_t keys =
+          (backup_ != nullptr ? backup_->keys() : 0) + (archive_ != nullptr ? archive_->keys() : 0);
+      const bool is_bare = !flags_.overwrite && !flags_.keep_existing && !flags_.finish;
+      throw Failure(
+          failure.status(),
+          fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again{}",
+                      failure.what(), tally.written.load(), keys, is_bare ? " with --keep-existing" : ""));
+    }
+    if (job.backup == nullptr && job.archive == nullptr) return;
+    const auto bytes_of = [](const Source* source) { return source != nullptr ? source->file_bytes() : 0; };
+    std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n",
+                             tally.written.load(), tally.expired.load(), tally.kept.load(),
+                             speed(bytes_of(job.backup) + bytes_of(job.archive), started_));
   }
-  std::cout << "The keys that have not been restored are now absent.\n";
-}
+
+  void tell_what_is_left(const recovery::Plan& plan) const {
+    const Step& last = plan.steps.back();
+    if (situation_.stage == Stage::kAllLost && backup_ != nullptr && archive_ != nullptr &&
+        flags_.is_whole() && !plan.has(Step::Kind::kLoadArchive))
+      std::cout << "The backup is newer than the archive, so all values are the backup's.\n";
+    if (situation_.stage == Stage::kEnding && last.kind == Step::Kind::kSettle) {
+      std::cout << "An earlier restore had ended the loss, so this one wrote nothing.\n";
+    } else if (flags_.finish) {
+      std::cout << "The keys that have not been restored are now absent.\n";
+    } else if (last.kind == Step::Kind::kOpen) {
+      std::cout << cli::kOthersAwaitBackup << ".\n";
+    } else if (loss_.number != 0 && flags_.part.count > 1) {
+      std::cout << "Once all the parts are done, run `tessera restore --finish` with the same --archive or "
+                   "--without-archive.\n";
+    } else if (last.kind == Step::Kind::kLoadBackup && !last.left_out.empty()) {
+      std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
+                   "deleted.\n";
+    }
+  }
+
+  const Flags& flags_;
+  Origin* backup_;
+  Origin* archive_;
+  const Clock::time_point started_ = Clock::now();
+  const Config config_ = keeper::require_config();
+  const cli::OpenLoss loss_;
+  std::optional<cli::Admin> admin_;
+  recovery::Situation situation_;
+};
 
 void run_restore(const Flags& flags) {
-  if (flags.finish) return finish(flags);
-  if (flags.names.empty()) throw CLI::RequiredError("FILE");
-  const auto secret = [] { return keeper::require_config().client.secret; };
-  Origin origin(flags.names, secret);
-  if (!flags.archives.empty()) {
-    Origin archive(flags.archives, secret);
-    return restore_both(flags, origin, archive);
-  }
-  flags.check ? check(flags, origin) : restore_from(flags, origin);
+  if (flags.names.empty() && !flags.finish) throw CLI::RequiredError("FILE");
+  std::optional<Origin> first;
+  std::optional<Origin> beside;
+  if (!flags.names.empty()) first.emplace(flags.names, secret);
+  if (first && flags.check) return check(flags, *first);
+  if (!flags.archives.empty()) beside.emplace(flags.archives, secret);
+  if (beside && (!beside->is_archive() || (first && first->is_archive())))
+    throw Failure(TESSERA_INVALID, "--archive takes a copy of the archive, and FILE must then be a backup");
+  Origin* backup = first && !first->is_archive() ? &*first : nullptr;
+  Origin* archive = beside ? &*beside : first && backup == nullptr ? &*first : nullptr;
+  Restoration(flags, backup, archive).run();
 }
 
 }  // namespace
@@ -346,10 +304,13 @@ void tessera::cli::add_restore_command(CLI::App& app) {
   command.add_flag("--allow-torn", flags->allow_torn,
                    "Go on although a transaction is left in part, and name its keys");
   command.add_flag("--without-archive", flags->without_archive,
-                   "After a loss, take all keys from the backup, because there is no archive to follow");
-  command.add_option("--archive", flags->archives, "An archiver's folder or HOST:PORT, to restore with the backup")
+                   "After a loss, take all keys from the backup, because there is no archive");
+  command
+      .add_option("--archive", flags->archives,
+                  "After a loss, each archiver's folder or HOST:PORT, whose keys come back with the backup's")
+      ->type_name("ARCHIVER")
       ->allow_extra_args(false)
-      ->excludes("--without-archive", "--check", "--at");
+      ->excludes("--without-archive", "--check");
   command.add_option("--key", flags->keys, "Restore only this key")
       ->allow_extra_args(false)
       ->excludes("--part");
@@ -364,7 +325,8 @@ void tessera::cli::add_restore_command(CLI::App& app) {
       ->excludes("--prefix", "--part");
   command
       .add_flag("--finish", flags->finish,
-                "End a restore in parts, and make the keys that are still lost absent")
-      ->excludes(names)
-      ->excludes(check);
+                "End a loss after a restore in parts, or with no backup. The keys that are still lost become "
+                "absent")
+      ->excludes(names, check, overwrite)
+      ->excludes("--part", "--key", "--prefix", "--all");
 }

@@ -46,6 +46,13 @@ struct Archiving {
   void fields(auto& io) { io(archivers, prefixes); }
 };
 
+// What the keys that are not archived are once the archive alone has been restored, as by a cold start.
+enum class OtherKeys : uint8_t {
+  kUndeclared,  // In a cluster that 0.4.0 began to archive, they await a backup if that release noted one.
+  kAbsent,
+  kAwaitBackup,
+};
+
 // The archive's share of the keys that a loss has taken.
 struct Refill {
   uint64_t loss = 0;

@@ -128,6 +128,8 @@ struct Spec {
   uint32_t splits() const { return std::countr_zero(shards() / geometry.shards); }
   // It was created as if it had accepted the loss of all its keys, so that none is absent before a restore.
   uint32_t starts_lost = 0;
+  // Only the spec in etcd has it. Views leave it out, so that clients of 0.4.0 can still read them.
+  OtherKeys other_keys = OtherKeys::kUndeclared;
 
   // The archived prefixes, unless keys of some still await a backup. Then it is those that have all their
   // keys.
@@ -150,6 +152,9 @@ struct Spec {
     io.tagged(110, splits_from);
     io.tagged(130, starts_lost);
     io.tagged(131, refill);
+    auto choice = static_cast<uint8_t>(other_keys);
+    io.tagged(133, choice);
+    other_keys = OtherKeys{choice};
   }
 };
 

@@ -333,6 +333,7 @@ class Keeper::Impl {
     cluster_health.last_death = no_more_dead ? before->last_death : env_.now();
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());
     cluster_health.spec = spec;
+    cluster_health.spec.other_keys = OtherKeys::kUndeclared;  // No view may have it.
     // An etcd that has gone back has views from before the loss, which would take it up a second time.
     if (etcd_.doubted() ||
         (pulses_->cluster_ms() >= spec.losses_lapse_at_ms && !TESSERA_MUTANT(loss_never_lapses)))

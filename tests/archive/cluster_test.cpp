@@ -81,9 +81,11 @@ TEST(Archive, RestoresChosenKeysToAnotherClusterFromWhicheverCopyIsSound) {
   for (const char* node : {"archiver-0", "archiver-1"}) cluster.start(node);
   const std::string first = cluster.address("archiver-0");
   EXPECT_THAT(cluster.tessera({"archive", "--to", first, "--to", first, "--all"}).err, HasSubstr("twice"));
-  ASSERT_THAT(
-      cluster.tessera({"archive", "--to", first, "--to", cluster.address("archiver-1"), "--prefix", "item:"}),
-      exits_with(0));
+  EXPECT_THAT(cluster.tessera({"archive", "--to", first, "--prefix", "item:"}).err,
+              HasSubstr("--other-keys"));
+  ASSERT_THAT(cluster.tessera({"archive", "--to", first, "--to", cluster.address("archiver-1"), "--prefix",
+                               "item:", "--other-keys=absent"}),
+              exits_with(0));
   const std::string largest(TESSERA_MAX_VALUE_BYTES, 'x');
   ASSERT_THAT(cluster.tessera({"put", "match:1", "state"}), exits_with(0));
   ASSERT_THAT(cluster.tessera({"put", "item:large", "-", "--sync"}, largest), exits_with(0));
@@ -128,7 +130,8 @@ TEST(Archive, LoadsTheClusterAfterAPowerCutAndLetsNoKeyBeAbsent) {
 TEST(Archive, ServesItsKeysAfterPowerCutsWhileThoseOfABackupAreLost) {
   const LocalCluster cluster({"--memory", "256MiB", "--shards", "2"});
   cluster.start("archiver-0");
-  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                               "item:", "--other-keys=backup"}),
               exits_with(0));
   for (const char* key : {"item:kept", "item:sold", "profile"})
     ASSERT_THAT(cluster.tessera({"put", key, "old"}), exits_with(0));
@@ -138,7 +141,8 @@ TEST(Archive, ServesItsKeysAfterPowerCutsWhileThoseOfABackupAreLost) {
 
   for (const char* key : {"item:first", "item:second"}) {
     // It returns once the keepers have reported, by when their views list the new streams.
-    ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+    ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                                 "item:", "--other-keys=backup"}),
                 exits_with(0));
     for (const std::string& node : kill_all_at_once(cluster)) cluster.start(node);
     ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"get", "item:kept"}).out == "old"; }));
@@ -174,7 +178,8 @@ TEST(Archive, ThatHasFallenBehindIsNotLoadedAtASecondPowerCut) {
 
   // No stream of these prefixes can be listed.
   ::kill(cluster.pid("archiver-0"), SIGSTOP);
-  cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "ann", "--no-wait"});
+  cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "ann", "--other-keys=absent",
+                   "--no-wait"});
   ASSERT_TRUE(
       support::eventually([&] { return cluster.tessera({"sync", "bo", "--timeout-ms", "300"}).code == 2; }));
   ASSERT_THAT(cluster.tessera({"put", "ann", "new"}), exits_with(0));
@@ -184,10 +189,11 @@ TEST(Archive, ThatHasFallenBehindIsNotLoadedAtASecondPowerCut) {
   EXPECT_THAT(cluster.tessera({"get", "ann", "--timeout-ms", "300"}), exits_with(3));
 }
 
-TEST(Archive, BringsItsKeysBackAfterABackupHasBroughtTheOthers) {
+TEST(Archive, BringsItsKeysBackTogetherWithABackup) {
   const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
   cluster.start("archiver-0");
-  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                               "item:", "--other-keys=backup"}),
               exits_with(0));
   Client idle({cluster.config()});
   for (const char* key : {"item:kept", "item:sold", "match"})
@@ -200,8 +206,9 @@ TEST(Archive, BringsItsKeysBackAfterABackupHasBroughtTheOthers) {
     if (node != "archiver-0") cluster.start(node);
   }
   ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"accept-loss", "--yes"}).code == 0; }));
-  for (const fs::path& origin : {backup, cluster.dir() / "archive/archiver-0"})
-    ASSERT_THAT(cluster.tessera({"restore", origin, "--keep-existing"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"restore", backup, "--keep-existing"}), exits_with(1));
+  ASSERT_THAT(cluster.tessera({"restore", backup, "--archive", cluster.dir() / "archive/archiver-0"}),
+              exits_with(0));
   Client client({cluster.config()});
   EXPECT_EQ(client.get("match").value, "old");
   EXPECT_EQ(client.get("item:kept").value, "new");
@@ -230,7 +237,8 @@ void start_again_for_a_restore(const LocalCluster& cluster) {
 TEST(Archive, FollowsAWholeBackupIntoAClusterThatWasCreatedForThem) {
   const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
   cluster.start("archiver-0");
-  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                               "item:", "--other-keys=backup"}),
               exits_with(0));
   for (const char* key : {"item:kept", "item:sold", "match"})
     ASSERT_THAT(cluster.tessera({"put", key, "old"}), exits_with(0));
@@ -239,8 +247,9 @@ TEST(Archive, FollowsAWholeBackupIntoAClusterThatWasCreatedForThem) {
   ASSERT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
   ASSERT_THAT(cluster.tessera({"del", "item:sold", "--sync"}), exits_with(0));
   ASSERT_NO_FATAL_FAILURE(start_again_for_a_restore(cluster));
-  for (const fs::path& origin : {backup, cluster.dir() / "archive/archiver-0"})
-    ASSERT_THAT(cluster.tessera({"restore", origin, "--keep-existing"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"restore", backup, "--keep-existing"}), exits_with(1));
+  ASSERT_THAT(cluster.tessera({"restore", backup, "--archive", cluster.dir() / "archive/archiver-0"}),
+              exits_with(0));
   Client client({cluster.config()});
   EXPECT_EQ(client.get("match").value, "old");
   EXPECT_EQ(client.get("item:kept").value, "new");
@@ -255,19 +264,22 @@ TEST(Archive, FollowsBackupsThatDoNotKnowOfItIntoANewCluster) {
   const fs::path scan = cluster.dir() / "scan";
   ASSERT_THAT(cluster.tessera({"backup", older}), exits_with(0));
   cluster.start("archiver-0");
-  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                               "item:", "--other-keys=backup"}),
               exits_with(0));
   ASSERT_THAT(cluster.tessera({"backup", scan, "--scan"}), exits_with(0));
   ASSERT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
   ASSERT_THAT(cluster.tessera({"del", "item:sold", "--sync"}), exits_with(0));
   ASSERT_NO_FATAL_FAILURE(start_again_for_a_restore(cluster));
-  for (const fs::path& backup : {older, scan}) {
-    ASSERT_THAT(cluster.tessera({"restore", backup, "--keep-existing"}), exits_with(0));
-    ASSERT_THAT(cluster.tessera({"get", "item:kept"}).err, HasSubstr("restore"));
-  }
-  EXPECT_THAT(cluster.tessera({"restore", "--finish"}).err, HasSubstr("--without-archive"));
-  ASSERT_THAT(cluster.tessera({"restore", cluster.dir() / "archive/archiver-0", "--keep-existing"}),
+  const fs::path copy = cluster.dir() / "archive/archiver-0";
+  for (const fs::path& alone : {older, scan, copy})
+    ASSERT_THAT(cluster.tessera({"restore", alone, "--keep-existing"}).err, HasSubstr("--archive"));
+  // What this leaves behind must not outlast the restore that follows.
+  ASSERT_THAT(cluster.tessera({"restore", older, "--part=1/2", "--keep-existing", "--without-archive"}),
               exits_with(0));
+  ASSERT_THAT(cluster.tessera({"get", "item:kept"}).err, HasSubstr("restore"));
+  EXPECT_THAT(cluster.tessera({"restore", "--finish"}).err, HasSubstr("--without-archive"));
+  ASSERT_THAT(cluster.tessera({"restore", scan, "--archive", copy}), exits_with(0));
   EXPECT_EQ(cluster.tessera({"get", "match"}).out, "old");
   EXPECT_EQ(cluster.tessera({"get", "item:kept"}).out, "new");
   EXPECT_THAT(cluster.tessera({"get", "item:sold"}), exits_with(1));

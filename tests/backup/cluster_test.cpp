@@ -128,10 +128,12 @@ TEST_F(Backup, IsWrittenAndRestoredInParts) {
   for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
   ASSERT_THAT(cluster.tessera({"accept-loss", "--yes"}), exits_with(0));
   for (const char* part : {"1/3", "2/3", "3/3"})
-    ASSERT_THAT(cluster.tessera({"restore", file, file + "-2", "--part", part, "--keep-existing"}),
+    ASSERT_THAT(cluster.tessera(
+                    {"restore", file, file + "-2", "--part", part, "--keep-existing", "--without-archive"}),
                 exits_with(0));
   EXPECT_EQ(Client({cluster.config()}).get("key:1").status, TESSERA_LOST);
-  ASSERT_THAT(cluster.tessera({"restore", "--finish"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", "--finish"}), exits_with(1));
+  ASSERT_THAT(cluster.tessera({"restore", "--finish", "--without-archive"}), exits_with(0));
   EXPECT_TRUE(contents_of(cluster) == contents);
 }
 
@@ -233,7 +235,8 @@ TEST_F(Backup, ItIsTheWayBackAfterEveryServerHasRestarted) {
   for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
   for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
   ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"accept-loss", "--yes"}).code == 0; }));
-  ASSERT_THAT(cluster.tessera({"restore", file}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", file}).err, HasSubstr("--without-archive"));
+  ASSERT_THAT(cluster.tessera({"restore", file, "--without-archive"}), exits_with(0));
   EXPECT_TRUE(contents_of(cluster) == contents);
 }
 
@@ -310,7 +313,7 @@ TEST_F(Backup, LostKeysTakeNoWriteUntilARestoreHasFinished) {
   Client client({cluster.config()});
   EXPECT_EQ(client.put("saved", "10").status, TESSERA_LOST);
   EXPECT_EQ(client.get("later").status, TESSERA_LOST);
-  ASSERT_THAT(cluster.tessera({"restore", file, "--keep-existing"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"restore", file, "--keep-existing", "--without-archive"}), exits_with(0));
   EXPECT_EQ(contents_of(cluster), Contents({{"saved", {"5000", 0}}}));
   EXPECT_EQ(client.put("later", "2").status, TESSERA_OK);
 }

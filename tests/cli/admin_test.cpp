@@ -234,7 +234,7 @@ TEST(Admin, TheRunbookBringsBackWhatTwoDeadServersHeld) {
   for (const Arguments& step : std::vector<Arguments>{
            {"add-server", cluster.address("memd-6"), cluster.address("memd-7"), "--no-wait"},
            {"accept-loss", "--yes", "--timeout-s", "60"},
-           {"restore", backup, "--keep-existing"},
+           {"restore", backup, "--keep-existing", "--without-archive"},
            {"wait", "--timeout-s", "60"},
            {"remove-server", home, standby}}) {
     ASSERT_THAT(cluster.tessera(step), succeeds()) << step.front();
@@ -255,7 +255,7 @@ Ran give_up_a_silent_majority(const LocalCluster& cluster, bool spares_the_stand
       succeeds());
   cluster.wait_for([](const json& now) { return now.at("shards").at(0).at("lacks_quorum") == true; });
 
-  Arguments accept = {"accept-loss", "--yes", "--no-backup", "--timeout-s", "60"};
+  Arguments accept = {"accept-loss", "--yes", "--no-backup", "--without-archive", "--timeout-s", "60"};
   EXPECT_THAT(cluster.tessera(accept), ends_with(1, "add --switched-off"));
   accept.emplace_back("--switched-off");
   return cluster.tessera(accept);

@@ -45,7 +45,7 @@ TEST_F(GatewayOnCluster, WaitsForTheArchivers) {
   for (const char* node : {"archiver-0", "archiver-1"}) cluster.start(node);
   ASSERT_EQ(cluster
                 .tessera({"archive", "--to", cluster.address("archiver-0"), "--to",
-                          cluster.address("archiver-1"), "--prefix", "item:"})
+                          cluster.address("archiver-1"), "--prefix", "item:", "--other-keys=absent"})
                 .code,
             0);
   for (int item = 0; item < 20; ++item) redis("SET item:" + std::to_string(item) + " sword");

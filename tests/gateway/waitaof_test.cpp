@@ -69,7 +69,11 @@ void lose_everything(support::LocalCluster& cluster) {
 
 TEST_F(GatewayOnCluster, ConfirmsNothingAfterALossUntilEachArchivedWriteHasBeenRepeated) {
   cluster.start("archiver-0");
-  ASSERT_EQ(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}).code, 0);
+  ASSERT_EQ(cluster
+                .tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                          "item:", "--other-keys=absent"})
+                .code,
+            0);
   RawClient redis = connect();
   const auto write = [&](const std::string& command) {
     EXPECT_TRUE(support::eventually([&] { return !redis(command).starts_with('-'); })) << command;
@@ -141,7 +145,11 @@ TEST_F(GatewayOnCluster, TakesNoOtherCallersWriteForTheRepeatOfALostOne) {
 
 TEST_F(GatewayOnCluster, AppliesNoRepeatThatItCannotConfirm) {
   cluster.start("archiver-0");
-  ASSERT_EQ(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "gems:"}).code, 0);
+  ASSERT_EQ(cluster
+                .tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix",
+                          "gems:", "--other-keys=absent"})
+                .code,
+            0);
   std::array shared{connect(), connect(), connect(), connect()};
   auto& [scripted, busy, compares, waits_for_another] = shared;
   const std::string script = "return redis.call('INCR', KEYS[1])";

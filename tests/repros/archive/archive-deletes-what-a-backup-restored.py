@@ -16,6 +16,7 @@ tessera = isolate_with_package()
 KEYS = [f"order:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -36,8 +37,7 @@ with Archived(shards=2) as cluster:
     cluster.accept_loss()
     for node in ARCHIVERS:
         cluster.boot(node)
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} orders that the backup restored are absent")

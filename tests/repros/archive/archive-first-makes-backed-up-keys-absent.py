@@ -6,11 +6,12 @@ A power cut takes etcd too, and the operator restores the archive before the bac
 comes first.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import ARCHIVERS, Archived, beside
 from lib.harness import CONTROL, isolate, verdict
 
 isolate()
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     for key in "profile:ann", "inventory:sold":
@@ -18,7 +19,7 @@ with Archived(shards=2) as cluster:
     cluster.must("backup", backup)
     cluster.must("del", "inventory:sold", "--sync")
     cluster.lose_etcd_too()
-    steps, codes = [ARCHIVERS.values(), [backup]], []
+    steps, codes = [ARCHIVERS.values(), [backup, *beside()]], []
     for names in reversed(steps) if CONTROL else steps:
         cluster.run("restore", *names, "--keep-existing")
         codes.append(cluster.run("get", "profile:ann").returncode)

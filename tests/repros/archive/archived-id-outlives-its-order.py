@@ -79,6 +79,7 @@ def send_orders():
 PLAYERS = range(20)
 
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     with cluster.client() as client:
         client.multi_put({f"inventory:{n}": "pass" for n in PLAYERS} | {f"level:{n}": "1" for n in PLAYERS})

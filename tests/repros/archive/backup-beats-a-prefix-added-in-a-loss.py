@@ -16,6 +16,7 @@ isolate()
 KEY = "order:1182{@0}"
 
 with Archived(servers=6, groups=2, code="2+1", shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     cluster.must("put", KEY, "open")
@@ -42,8 +43,7 @@ with Archived(servers=6, groups=2, code="2+1", shards=2) as cluster:
         del cluster.processes[node]
     cluster.cut_power()
     cluster.accept_loss()
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *(cluster.dir / node for node in ARCHIVERS), "--keep-existing")
+    cluster.restore_both(backup, [cluster.dir / node for node in ARCHIVERS])
     value = cluster.run("get", KEY).stdout.decode()
 verdict(
     value == "paid" or (value == "open" and not is_synced),

@@ -13,6 +13,7 @@ from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     cluster.must("put", "profile:ann", "level 50")
     time.sleep(2)

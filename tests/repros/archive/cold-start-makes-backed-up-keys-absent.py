@@ -20,6 +20,7 @@ isolate()
 PROFILES = [f"profile:{player}" for player in range(50)]
 
 with Cluster(memory="256MiB", shards=4, archive=True) as cluster:
+    cluster.other_keys = "backup"
     first, second = re.findall(r"archiver  (\S+)", cluster.run("archive").stdout.decode())
     prefixes = ["--prefix", "inventory:"] + ["--prefix", "profile:"] * CONTROL
     assert cluster.run("archive", "--to", first, "--to", second, *prefixes).returncode == 0

@@ -11,6 +11,7 @@ from lib.harness import CONTROL, isolate, verdict
 
 isolate()
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     for _ in range(2):  # By the end of the second, the views list the streams.
         cluster.archive("inventory:")
     cluster.must("put", "profile:ann", "level 50")

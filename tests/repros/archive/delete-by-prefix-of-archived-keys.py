@@ -22,4 +22,4 @@ with Cluster(memory="256MiB", **({} if CONTROL else {"archive": True})) as clust
     except subprocess.TimeoutExpired:
         ended, outcome = None, "it had not ended after 30 s"
     left = redis.all([("DBSIZE",)])[0]
-verdict(ended is not None and not ended.returncode and left == 0, f"{outcome}; {left} of {KEYS} keys are left")
+verdict(ended is not None and not ended.returncode and left == 0, f"{outcome}; {left} of {KEYS} are left")

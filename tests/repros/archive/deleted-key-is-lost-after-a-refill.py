@@ -16,6 +16,7 @@ tessera = isolate_with_package()
 KEYS = [f"inventory:{n}" for n in range(200)]
 
 with Archived(servers=5, shards=1) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     with cluster.client() as client:
         client.multi_put(dict.fromkeys(KEYS, b"sword" * 8000))

@@ -14,6 +14,7 @@ isolate()
 ORDER = "incr", "gems:ann", 100, "--request-id", "order-1182"
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:", "gems:")
     backup = cluster.dir / "monday.backup"
     cluster.must("put", "gems:ann", 5)
@@ -24,8 +25,7 @@ with Archived(shards=2) as cluster:
     cluster.run("archive", *(f"--to={a}" for a in ARCHIVERS.values()), *prefixes, timeout_s=3)
     cluster.cut_power()
     cluster.accept_loss()
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     cluster.must(*ORDER)
     gems = cluster.run("get", "gems:ann").stdout.decode()
 verdict(gems == "105", f"5 gems and an order of 100, which has succeeded again, have left {gems}")

@@ -8,7 +8,7 @@ After a later power cut, the operator names the earlier folder. That must be ref
 must still bring the synced write back. In the control the operator names the right one at once.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import ARCHIVERS, Archived, beside
 from lib.harness import CONTROL, isolate, verdict
 
 isolate()
@@ -23,7 +23,7 @@ with Archived(shards=2) as cluster:
     cluster.must("put", "inventory:ann", "stick", "--sync")
     earlier = folders()
     cluster.lose_etcd_too()
-    cluster.must("restore", *earlier, "--keep-existing")
+    cluster.must("restore", "--finish", *beside(earlier))
     cluster.archive("inventory:")
     cluster.must("put", "inventory:ann", "sword", "--sync")
     cluster.kill(*ARCHIVERS)

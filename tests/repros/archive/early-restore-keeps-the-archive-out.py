@@ -45,6 +45,7 @@ KEYS = [f"inventory:{n}" for n in range(100)]
 CREATE = "--create" in sys.argv
 
 with Cluster(memory="256MiB", servers=6, code="4+1", shards=2, archive=True) as cluster:
+    cluster.other_keys = "backup"
     cluster.has_backup = True
     os.environ["TESSERA_CONFIG"] = cluster.env["TESSERA_CONFIG"]
     servers, keepers = ([node for node in cluster.pids if node.startswith(r)] for r in ("memd", "keeper"))
@@ -69,10 +70,10 @@ with Cluster(memory="256MiB", servers=6, code="4+1", shards=2, archive=True) as 
         time.sleep(0.5)
     start(*keepers) if CREATE else must("accept-loss", "--yes")
     time.sleep(3)
-    if CONTROL or early.wait() != 0:
-        must("restore", backup, "--keep-existing")
+    if not CONTROL:
+        early.wait()
     folders = [cluster.dir / "archive" / node for node in ("archiver-0", "archiver-1")]
-    said = must("restore", *folders, "--keep-existing").split(":")[0]
+    said = must("restore", backup, *(f"--archive={folder}" for folder in folders)).split(":")[0]
     with tessera.Client() as client:
         old = sum(value != b"synced" for value in client.multi_get(KEYS))
 verdict(old == 0, f"{old} of {len(KEYS)} synced keys are old; the archive's restore said: {said}")

@@ -7,13 +7,14 @@ restore says "If the old cluster had an archive, now restore that", and the oper
 refused or do no harm. In the control the archive stays on.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 tessera = isolate_with_package()
 KEYS = [f"inventory:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -26,9 +27,7 @@ with Archived(shards=2) as cluster:
             client.sync("", all_keys=True)
     cluster.must("backup", backup)
     cluster.lose_etcd_too()
-    cluster.must("restore", backup, "--keep-existing")
-    if cluster.run("restore", *ARCHIVERS.values(), "--keep-existing").returncode:
-        cluster.run("restore", "--finish", "--without-archive")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"old"), values.count(None)

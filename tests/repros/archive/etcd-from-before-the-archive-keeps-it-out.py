@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """After a loss, a backup and the archive bring back the keys of both (docs/archive.md, "After a loss").
 
 The cluster and etcd are backed up, and then the archive is set up. After a power cut etcd comes back from
@@ -29,6 +29,7 @@ def put_etcd_back():
 
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     backup, folders = cluster.dir / "monday.backup", [cluster.dir / node for node in ARCHIVERS]
     with cluster.client() as client:
         client.multi_put(dict.fromkeys(KEYS[:25], "nothing"))
@@ -45,10 +46,7 @@ with Archived(shards=2) as cluster:
         del cluster.processes[node]
     cluster.cut_power(put_etcd_back)
     cluster.accept_loss()
-    cluster.must("restore", backup, "--keep-existing")
-    done = cluster.run("restore", *folders, "--keep-existing")
+    cluster.restore_both(backup, folders)
     with cluster.client() as client:
         wrong = sum(client.get(key) != b"sword" for key in KEYS)
-verdict(
-    wrong == 0, f"{wrong} of {len(KEYS)} synced keys are old or absent; the archive exits {done.returncode}"
-)
+verdict(wrong == 0, f"{wrong} of {len(KEYS)} synced keys are old or absent")

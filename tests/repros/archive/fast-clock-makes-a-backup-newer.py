@@ -8,12 +8,13 @@ takes etcd too. The operator restores the backup and then the archive. In the co
 
 import subprocess
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.harness import CONTROL, isolate, verdict
 from lib.wrong_clock import with_clock_ahead
 
 isolate()
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     cluster.must("put", "inventory:ann", "stick")
@@ -21,7 +22,6 @@ with Archived(shards=2) as cluster:
     subprocess.run([*clock, *cluster.command("backup", "--scan", backup)], env=cluster.env, check=True)
     cluster.must("put", "inventory:ann", "sword", "--sync")
     cluster.lose_etcd_too()
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     value = cluster.run("get", "inventory:ann").stdout.decode()
 verdict(value == "sword", f"the synced sword is now {value!r}")

@@ -8,7 +8,7 @@ restored in one part, which needs no `--finish`.
 """
 
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived, beside
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 
@@ -16,6 +16,7 @@ tessera = isolate_with_package()
 KEYS = [f"inventory:{n}" for n in range(50)]
 
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -25,16 +26,15 @@ with Archived(shards=4) as cluster:
         client.sync("", all_keys=True)
     cluster.lose_etcd_too()
     if CONTROL:
-        cluster.must("restore", backup, "--keep-existing")
+        cluster.restore_both(backup)
     else:
-        for part in ("1/2", "2/2"):
-            cluster.must("restore", backup, "--keep-existing", "--part", part)
+        cluster.restore_parts(backup)
         cluster.run("restore", "--finish")
-    done = cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
+        cluster.run("restore", "--finish", *beside())
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"nothing"), values.count(None)
 verdict(
     old + absent == 0,
-    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent; the last restore: {done.stderr[:60]}",
+    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent",
 )

@@ -16,6 +16,7 @@ isolate()
 KEYS = "inventory:ann", "profile:ann"
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     for key in KEYS:

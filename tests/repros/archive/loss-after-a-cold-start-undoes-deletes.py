@@ -10,13 +10,14 @@ the backup's restore then asks for the archive's. In the control the operator le
 
 import time
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import ARCHIVERS, Archived, beside
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 tessera = isolate_with_package()
 KEYS = [f"inventory:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -33,8 +34,8 @@ with Archived(shards=2) as cluster:
         cluster.run("accept-loss", "--yes")
     for node in ARCHIVERS:
         cluster.boot(node)
-    if b"Now restore the archive" in cluster.run("restore", backup, "--keep-existing").stdout:
-        cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    if cluster.run("restore", backup, "--keep-existing").returncode:
+        cluster.must("restore", backup, *beside())
     with cluster.client() as client:
         back = sum(client.get(key) is not None for key in KEYS)
 verdict(back == 0, f"{back} of {len(KEYS)} deleted keys are back, although no server failed since")

@@ -7,19 +7,14 @@ operator restores the backup in two parts, then the archive, and ends the restor
 the control the profiles were never archived.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived, beside
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 tessera = isolate_with_package()
 KEYS = [f"profile:{n}" for n in range(50)]
 
-
-def restore_parts():
-    for part in (1, 2):
-        cluster.must("restore", backup, "--keep-existing", "--part", f"{part}/2")
-
-
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:", *([] if CONTROL else ["profile:"]))
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -28,11 +23,8 @@ with Archived(shards=2) as cluster:
     cluster.archive("inventory:")
     cluster.must("sync", "inventory:ann")
     cluster.lose_etcd_too()
-    restore_parts()
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
-    if cluster.run("restore", "--finish").returncode:
-        restore_parts()
-        cluster.must("restore", "--finish")
+    cluster.restore_parts(backup)
+    cluster.must("restore", "--finish", *beside())
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} backed-up keys are absent")

@@ -44,6 +44,7 @@ def must(*words):
 ORDERS = [f"order:{n}" for n in range(50)]
 
 with Cluster(memory="256MiB", shards=2, archive=True) as cluster:
+    cluster.other_keys = "backup"
     cluster.has_backup = True
     os.environ["TESSERA_CONFIG"] = cluster.env["TESSERA_CONFIG"]
     archivers = re.findall(r"archiver  (\S+)", must("archive"))
@@ -63,12 +64,14 @@ with Cluster(memory="256MiB", shards=2, archive=True) as cluster:
     until(lambda: b"shard" in cluster.run("accept-loss").stdout.lower(), 30, "the loss is seen")
     time.sleep(3)
     must("accept-loss", "--yes")
-    must("restore", cluster.dir / "monday.backup", "--keep-existing")
     folders = [cluster.dir / "archive" / node for node in ("archiver-0", "archiver-1")]
-    done = cluster.run("restore", *folders, "--keep-existing")
+    done = cluster.run("restore", cluster.dir / "monday.backup", *(f"--archive={f}" for f in folders))
     absent = 0
     with tessera.Client() as client:
         for key in ORDERS:
             with contextlib.suppress(tessera.Error):
                 absent += client.get(key, timeout=0.3) is None
-verdict(absent == 0, f"{absent} of {len(ORDERS)} backed-up keys are absent; exit code {done.returncode}")
+verdict(
+    absent == 0 and done.returncode == 0,
+    f"{absent} of {len(ORDERS)} backed-up keys are absent; exit code {done.returncode}",
+)

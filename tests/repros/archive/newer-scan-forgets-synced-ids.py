@@ -16,6 +16,7 @@ isolate()
 PURCHASE = "incr", "inventory:ann:gems", 100, "--request-id", "order-1182", "--sync"
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     cluster.must(*PURCHASE)
@@ -24,8 +25,7 @@ with Archived(shards=2) as cluster:
     cluster.must("backup", backup, "--scan")
     time.sleep(3)
     cluster.lose_etcd_too()
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     cluster.archive("inventory:")
     cluster.must(*PURCHASE)
     gems = cluster.run("get", "inventory:ann:gems").stdout.decode()

@@ -7,7 +7,7 @@ A cluster with an archive and no backup loses its power and etcd. The operator c
 there is no backup, and restores the archive. In the control the operator only restores.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived, beside
 from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
@@ -18,7 +18,7 @@ with Archived(shards=2) as cluster:
     until(lambda: cluster.run("accept-loss").stdout.count(b"until a restore") == 2, 30, "the shards are made")
     if not CONTROL:
         cluster.run("accept-loss", "--yes", "--no-backup")
-    restore = cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
+    restore = cluster.run("restore", "--finish", *beside())
     got = cluster.run("get", "inventory:ann")
 verdict(
     got.stdout == b"sword",

@@ -14,6 +14,7 @@ from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
 with Archived(shards=1) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("sword", "other:")
     cluster.must("backup", cluster.dir / "monday.backup")
     cluster.must("put", "sword", "new", "--sync")

@@ -9,13 +9,14 @@ archive is restored.
 
 import time
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.harness import CONTROL, isolate_with_package, until, verdict
 
 tessera = isolate_with_package()
 KEYS = [f"inventory:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
         client.multi_put(dict.fromkeys([*KEYS[:25], "inventory:sold"], "nothing"))
@@ -33,8 +34,7 @@ with Archived(shards=2) as cluster:
         time.sleep(0.1)
     if not CONTROL:
         cluster.run("accept-loss", "--yes", "--no-backup")
-        cluster.must("restore", backup, "--keep-existing")
-    done = cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         wrong = sum(client.get(key) != b"sword" for key in KEYS) + (client.get("inventory:sold") is not None)
-verdict(wrong == 0, f"{wrong} synced writes are undone; the archive's restore exits {done.returncode}")
+verdict(wrong == 0, f"{wrong} synced writes are undone")

@@ -9,10 +9,9 @@ In the control etcd has kept its data.
 
 import shutil
 import signal
-import time
 
 from lib.archived import ARCHIVERS, Archived
-from lib.harness import CONTROL, isolate_with_package, verdict
+from lib.harness import CONTROL, isolate_with_package, until, verdict
 
 
 tessera = isolate_with_package()
@@ -26,6 +25,7 @@ def put_etcd_back():
 
 
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("order:")
     cluster.processes["etcd-0"].send_signal(signal.SIGSTOP)
     shutil.copytree(cluster.dir / "etcd-0", cluster.dir / "etcd-copy")
@@ -43,13 +43,12 @@ with Archived(shards=4) as cluster:
     cluster.accept_loss()
     for node in ARCHIVERS:
         cluster.boot(node)
-    cluster.must("restore", backup, "--keep-existing")
-    time.sleep(1)
-    done = cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
+    until(lambda: cluster.run("restore", "--check", *ARCHIVERS.values()).returncode == 0, 20, "they answer")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"nothing"), values.count(None)
 verdict(
     old + absent == 0,
-    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent; the last restore: {done.stderr[:60]}",
+    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent",
 )

@@ -24,6 +24,7 @@ def put_etcd_back():
 
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.kill("etcd-0")
     shutil.copytree(cluster.dir / "etcd-0", cluster.dir / "old")
     cluster.boot("etcd-0")
@@ -41,8 +42,7 @@ with Archived(shards=2) as cluster:
         del cluster.processes[node]
     cluster.cut_power(put_etcd_back)
     cluster.accept_loss()
-    cluster.must("restore", *(cluster.dir / node for node in ARCHIVERS), "--keep-existing")
-    cluster.must("restore", backup, "--keep-existing")
+    cluster.restore_both(backup, [cluster.dir / node for node in ARCHIVERS], archive_first=True)
     with cluster.client() as client:
         owners = [sum(client.get(key) is not None for key in trade) for trade in TRADES]
 verdict(set(owners) == {1}, f"of {len(TRADES)} swords, {owners.count(2)} are doubled, {owners.count(0)} gone")

@@ -30,6 +30,7 @@ def put_etcd_back():
 
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     backup, folders = cluster.dir / "monday.backup", [cluster.dir / node for node in ARCHIVERS]
     cluster.archive("inventory:", "profile:")
     with cluster.client() as client:
@@ -46,8 +47,7 @@ with Archived(shards=2) as cluster:
         del cluster.processes[node]
     cluster.cut_power(put_etcd_back)
     cluster.accept_loss()
-    cluster.must("restore", *folders, "--keep-existing")
-    cluster.must("restore", backup, "--keep-existing")
+    cluster.restore_both(backup, folders, archive_first=True)
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} backed-up keys are absent")

@@ -8,13 +8,14 @@ the operator restores the backup and then the archive, as the manual says. Each 
 the control archiving stays on.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 tessera = isolate_with_package()
 TRADES = [(f"inventory:seller:{n}", f"inventory:buyer:{n}") for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -26,9 +27,7 @@ with Archived(shards=2) as cluster:
             assert client.commit([tessera.Step.delete(seller), tessera.Step.put(buyer, "sword")])
     cluster.must("backup", backup)
     cluster.lose_etcd_too()
-    cluster.must("restore", backup, "--keep-existing")
-    if cluster.run("restore", *ARCHIVERS.values(), "--keep-existing").returncode:
-        cluster.must("restore", "--finish", "--without-archive")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         owners = [sum(client.get(key) is not None for key in trade) for trade in TRADES]
 verdict(set(owners) == {1}, f"of {len(TRADES)} swords, {owners.count(2)} are doubled, {owners.count(0)} gone")

@@ -7,19 +7,14 @@ in two parts and then the archive, as they ask, and ends the restore in parts wi
 that the backup is needed again. In the control the profiles were never archived.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import ARCHIVERS, Archived, beside
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 tessera = isolate_with_package()
 KEYS = [f"profile:{n}" for n in range(50)]
 
-
-def restore_parts():
-    for part in (1, 2):
-        cluster.must("restore", backup, "--keep-existing", "--part", f"{part}/2")
-
-
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:", *([] if CONTROL else ["profile:"]))
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -32,11 +27,9 @@ with Archived(shards=2) as cluster:
         del cluster.processes[node]
     cluster.cut_power()
     cluster.accept_loss()
-    restore_parts()
-    cluster.must("restore", *(cluster.dir / node for node in ARCHIVERS), "--keep-existing")
-    if cluster.run("restore", "--finish").returncode:
-        restore_parts()
-        cluster.must("restore", "--finish")
+    folders = [cluster.dir / node for node in ARCHIVERS]
+    cluster.restore_parts(backup, folders)
+    cluster.must("restore", "--finish", *beside(folders))
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} backed-up keys are absent")

@@ -17,6 +17,7 @@ tessera = isolate_with_package()
 ORDERS = [f"order:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -32,8 +33,7 @@ with Archived(shards=2) as cluster:
     cluster.cut_power()
     cluster.kill(*ARCHIVERS)
     cluster.accept_loss()
-    cluster.must("restore", *(cluster.dir / node for node in ARCHIVERS), "--keep-existing")
-    cluster.must("restore", backup, "--keep-existing")
+    cluster.restore_both(backup, [cluster.dir / node for node in ARCHIVERS], archive_first=True)
     with cluster.client() as client:
         absent = sum(client.get(key) is None for key in ORDERS)
 verdict(absent == 0, f"{absent} of {len(ORDERS)} backed-up keys are absent")

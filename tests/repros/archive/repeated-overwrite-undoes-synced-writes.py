@@ -10,11 +10,12 @@ interrupted in its last wait, and later run again. In the control the keepers go
 import signal
 import time
 
-from lib.archived import Archived
+from lib.archived import Archived, beside
 from lib.harness import CONTROL, isolate, verdict
 
 isolate()
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     cluster.must("put", "inventory:ann", "stick")
@@ -26,7 +27,12 @@ with Archived(shards=2) as cluster:
     keepers = [] if CONTROL else [cluster.processes[node] for node in cluster.keepers]
     for keeper in keepers:
         keeper.send_signal(signal.SIGSTOP)
-    restore = cluster.start("restore", backup, "--overwrite")
+    words = ["restore", backup, "--overwrite"]
+    restore = cluster.start(*words)
+    time.sleep(2)
+    if restore.poll() == 1:
+        words += beside()
+        restore = cluster.start(*words)
     time.sleep(5)
     restore.terminate()
     code = restore.wait()
@@ -34,6 +40,6 @@ with Archived(shards=2) as cluster:
         keeper.send_signal(signal.SIGCONT)
     time.sleep(5)
     if code:
-        cluster.run("restore", backup, "--overwrite")
+        cluster.run(*words)
     value = cluster.run("get", "inventory:ann").stdout.decode()
 verdict(value == "sword", f"the first restore exited with {code}, and the synced sword is now {value!r}")

@@ -16,6 +16,7 @@ tessera = isolate_with_package()
 SALES = [(f"inventory:ann:{n}", f"inventory:bo:{n}") for n in range(20)]
 
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:

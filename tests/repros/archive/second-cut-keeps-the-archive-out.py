@@ -8,7 +8,7 @@ there is no second cut.
 """
 
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 
@@ -16,6 +16,7 @@ tessera = isolate_with_package()
 KEYS = [f"inventory:{n}" for n in range(50)]
 
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -24,16 +25,15 @@ with Archived(shards=4) as cluster:
         client.multi_put(dict.fromkeys(KEYS, "sword"))
         client.sync("", all_keys=True)
     cluster.lose_etcd_too()
-    cluster.must("restore", backup, "--keep-existing")
+    cluster.restore_parts(backup)
     if not CONTROL:
         cluster.cut_power()
         cluster.accept_loss()
-    cluster.must("restore", backup, "--keep-existing")
-    done = cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"nothing"), values.count(None)
 verdict(
     old + absent == 0,
-    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent; the last restore: {done.stderr[:60]}",
+    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent",
 )

@@ -9,7 +9,7 @@ and the backup's restore. That asks for the archive again. The control leaves th
 
 import time
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import ARCHIVERS, Archived, beside
 from lib.harness import CONTROL, isolate_with_package, verdict
 
 
@@ -23,6 +23,7 @@ def has(client, key):
 
 
 with Archived(servers=5, shards=1) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -39,7 +40,8 @@ with Archived(servers=5, shards=1) as cluster:
     time.sleep(3)
     if not CONTROL:
         cluster.run("accept-loss", "--yes")
-    cluster.must("restore", backup, "--keep-existing")
+    if cluster.run("restore", backup, "--keep-existing").returncode:
+        cluster.must("restore", backup, *beside(), "--allow-torn")
     cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
     with cluster.client() as client:
         doubled = sum(has(client, seller) and has(client, buyer) for seller, buyer in SALES)

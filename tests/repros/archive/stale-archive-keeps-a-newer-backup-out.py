@@ -14,6 +14,7 @@ tessera = isolate_with_package()
 KEYS = [f"profile:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:", "profile:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -33,8 +34,7 @@ with Archived(shards=2) as cluster:
         del cluster.processes[node]
     cluster.cut_power()
     cluster.accept_loss()
-    cluster.must("restore", *(cluster.dir / node for node in ARCHIVERS), "--keep-existing")
-    cluster.must("restore", backup, "--keep-existing")
+    cluster.restore_both(backup, [cluster.dir / node for node in ARCHIVERS], archive_first=True)
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"old"), values.count(None)

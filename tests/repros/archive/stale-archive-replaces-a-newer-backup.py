@@ -14,6 +14,7 @@ tessera = isolate_with_package()
 KEYS = [f"profile:{n}" for n in range(50)]
 
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:", "profile:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -35,8 +36,7 @@ with Archived(shards=2) as cluster:
     cluster.accept_loss()
     for node in ARCHIVERS:
         cluster.boot(node)
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"old"), values.count(None)

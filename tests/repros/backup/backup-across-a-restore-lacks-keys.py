@@ -34,7 +34,7 @@ with Cluster(servers=6, memory="1GiB", shards=1) as cluster:
     if not CONTROL:
         lose_two_holders_of_blocks(cluster)
         must(cluster, "accept-loss", yes=True)
-    print(must(cluster, "restore", cluster.dir / "monday", keep_existing=True))
+    print(must(cluster, "restore", cluster.dir / "monday", keep_existing=True, without_archive=True))
     backup.send_signal(signal.SIGCONT)
     print(backup.communicate()[0].decode().strip(), "; exit code", backup.returncode)
     while cursor != b"0":

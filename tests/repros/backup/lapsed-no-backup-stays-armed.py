@@ -46,7 +46,7 @@ with ByHand(servers=6, shards=1, fold_age_ms=200) as cluster:
     absent = [key for key in waiting if game("GET", key) is None]
     for key in absent:
         game("INCR", key)
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     poor = sum(int(game("GET", key)) < 1000 for key in waiting)
 verdict(
     not absent and not poor,

@@ -53,7 +53,7 @@ with Cluster(memory="512MiB") as cluster:
     must(cluster, "accept-loss", yes=True, timeout_s=30)
     if not CONTROL and {lost_for(game) for game in games} != {1000}:
         sys.exit("a key did not answer lost")
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, threads=1)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True, threads=1)
     must(cluster, "wait", timeout_s=20)
     lost = [lost_for(game) for game in games]
     print("asked again:", [lost_for(game) for game in games])

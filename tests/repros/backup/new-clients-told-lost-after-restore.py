@@ -24,7 +24,10 @@ with Cluster(servers=3, code="2+1", shards=2, memory="512MiB") as cluster:
     until(lambda: all(server["joined"] for server in cluster.status()["servers"]), 20, "the servers join")
     must(cluster, "accept-loss", yes=True, timeout_s=30)
     spares = [cluster.extra_server(memory="512MiB")[1] for _ in range(3)]
-    steps = [["add-server", *spares, "--group", 1], ["restore", cluster.dir / "backup", "--keep-existing"]]
+    steps = [
+        ["add-server", *spares, "--group", 1],
+        ["restore", cluster.dir / "backup", "--keep-existing", "--without-archive"],
+    ]
     for words in reversed(steps) if CONTROL else steps:
         must(cluster, *words)
     must(cluster, "wait", timeout_s=20)

@@ -56,7 +56,9 @@ with ByHand(servers=6, code="4+1", shards=1, memory="128MiB", silence_ms=3000) a
     time.sleep(5)
     cluster.run("accept-loss", yes=True, timeout_s=60).check_returncode()
     for attempt in 1, 2:
-        if (restore := cluster.run("restore", backup, keep_existing=True, threads=2)).returncode == 0:
+        if (
+            restore := cluster.run("restore", backup, keep_existing=True, without_archive=True, threads=2)
+        ).returncode == 0:
             break
     after, get = look(), cluster.run("get", "k1")
 verdict(

@@ -36,7 +36,7 @@ with Cluster(memory="512MiB") as cluster:
     step("accept-loss", yes=True, timeout_s=20)  # Step 3.
     if not CONTROL:
         play()
-    step("restore", cluster.dir / "backup", keep_existing=True)  # Step 4.
+    step("restore", cluster.dir / "backup", keep_existing=True, without_archive=True)  # Step 4.
     if CONTROL:
         play()
     gold = [int(got or 0) for got in store.all(("GET", name) for name in names)]

@@ -31,7 +31,10 @@ with Cluster(memory="512MiB", fold_age_ms=200) as cluster:
     lose_two_holders_of_blocks(cluster)
     must(cluster, "accept-loss", yes=True, timeout_s=90)
     waiting = [key for key in KEYS if isinstance(other("GET", key), Refused)]
-    restore, written = cluster.start("restore", backup, keep_existing=True, threads=1), []
+    restore, written = (
+        cluster.start("restore", backup, keep_existing=True, without_archive=True, threads=1),
+        [],
+    )
     while restore.poll() is None and waiting:
         key = waiting.pop(0)
         if isinstance(other("GET", key), Refused):

@@ -51,6 +51,6 @@ with ByHand(shards=2) as cluster:
         )
     if done.returncode:
         verdict(False, "no command brings the cluster back, with every server, etcd and both keepers up")
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     read = census(cluster, "get", "k", KEYS, SIZE)
 verdict(set(read) == {"="}, f"after the restore: {tally(read)}")

@@ -32,7 +32,7 @@ with ByHand(shards=2) as cluster:
             cluster.boot(node)
         until(lambda: cluster.run("recover-etcd").returncode == 0, 20, "recover-etcd")
         must(cluster, "accept-loss", yes=True, timeout_s=20)
-        must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+        must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
         for key in keys:
             must(cluster, "put", key, value)
 

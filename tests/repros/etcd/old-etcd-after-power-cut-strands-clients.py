@@ -50,7 +50,7 @@ with ByHand(shards=2) as cluster:
         cluster.boot(node)
     until(lambda: cluster.run("recover-etcd").returncode == 0, 20, "recover-etcd")
     print(must(cluster, "accept-loss", yes=True, timeout_s=20))
-    print(must(cluster, "restore", cluster.dir / "backup", keep_existing=True))
+    print(must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True))
     must(cluster, "wait", timeout_s=20)
     print(summary(cluster))
     fresh = Resp(cluster.gateway()).all(("GET", key) for key in keys)

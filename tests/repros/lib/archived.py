@@ -9,6 +9,10 @@ from lib.harness import until
 ARCHIVERS = {"archiver-0": "127.0.0.1:7200", "archiver-1": "127.0.0.1:7201"}
 
 
+def beside(copies=ARCHIVERS.values()):
+    return [f"--archive={copy}" for copy in copies]
+
+
 class Archived(ByHand):
     has_backup = True
 
@@ -67,6 +71,17 @@ class Archived(ByHand):
         shards = self.flags["shards"]
         until(lambda: self.run("accept-loss").stdout.count(b"all its keys") == shards, 60, "the loss is seen")
         self.must("accept-loss", "--yes")
+
+    def restore_both(self, backup, copies=ARCHIVERS.values(), archive_first=False):
+        """Restores one after the other, and both together if either is refused."""
+        steps = [[backup], copies]
+        for names in reversed(steps) if archive_first else steps:
+            if self.run("restore", *names, "--keep-existing").returncode:
+                return self.must("restore", backup, *beside(copies))
+
+    def restore_parts(self, backup, copies=ARCHIVERS.values(), parts=("1/2", "2/2")):
+        for part in parts:
+            self.must("restore", backup, "--keep-existing", "--part", part, *beside(copies))
 
     def await_cold_start(self):
         self.await_log("serves again")

@@ -32,7 +32,7 @@ with Cluster(servers=6, groups=2, code="2+1", shards=6, memory="512MiB") as clus
     time.sleep(3)
     step("add-server", *spares, group=1, no_wait=True)
     step("accept-loss", yes=True, switched_off=True, timeout_s=30)
-    step("restore", cluster.dir / "backup", keep_existing=True, threads=1)
+    step("restore", cluster.dir / "backup", keep_existing=True, without_archive=True, threads=1)
     print(summary(cluster))
     letters = census(cluster, "get", "k", 3000, 500, timeout_ms=4000)
 verdict(set(letters) == {"="}, f"after the runbook: {tally(letters)}")

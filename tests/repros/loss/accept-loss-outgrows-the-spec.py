@@ -42,7 +42,7 @@ with Racked(
     until(lambda: b"for the operator" in cluster.run("get", "k0").stderr, 30, "keys wait for the operator")
     until(lambda: all(server["joined"] for server in cluster.status()["servers"]), 30, "the servers join")
     accepted = cluster.run("accept-loss", yes=True, timeout_s=30)
-    cluster.run("restore", cluster.dir / "monday", keep_existing=True, threads=1)
+    cluster.run("restore", cluster.dir / "monday", keep_existing=True, without_archive=True, threads=1)
     letters = census(cluster, "get", "k", 20, 100)
 verdict(
     set(letters) == {"="},

@@ -35,6 +35,6 @@ with ByHand(servers=6, shards=2) as cluster:
             break
     else:
         verdict(False, "no command brings the cluster back")
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     read = census(cluster, "get", "k", KEYS, SIZE)
 verdict(set(read) == {"="}, f"after the restore: {tally(read)}")

@@ -55,7 +55,7 @@ with ByHand(apart=True, shards=1, clients=2, memory="512MiB") as cluster:
 
     accepted = "--no-operator" not in sys.argv and operate("accept-loss", "--yes", "--timeout-s", 15)
     if accepted:
-        operate("restore", cluster.dir / "backup", "--keep-existing")
+        operate("restore", cluster.dir / "backup", "--keep-existing", "--without-archive")
     is_raised = near("SET", "gold", 200) == "OK"
     time.sleep(5)
     is_old = is_raised and far("GET", "gold") == b"100"

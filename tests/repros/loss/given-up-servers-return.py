@@ -49,7 +49,9 @@ with ByHand(servers=7, memory="1GiB", apart=True) as cluster:
     ip(*("rule add " + rule for rule in rules))  # Their switch fails.
     time.sleep(2)
     cluster.run("accept-loss", yes=True, timeout_s=15).check_returncode()
-    cluster.run("restore", cluster.dir / "backup", keep_existing=True).check_returncode()
+    cluster.run(
+        "restore", cluster.dir / "backup", keep_existing=True, without_archive=True
+    ).check_returncode()
     until(lambda: cluster.run("remove-server", *silent).returncode == 0, 15, "the silent servers are removed")
     store = Resp(cluster.gateway())
     assert set(store.all(("SET", key, "new") for key in KEYS)) == {"OK"}

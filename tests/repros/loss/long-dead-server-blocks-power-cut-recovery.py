@@ -58,6 +58,6 @@ with ByHand(servers=7, shards=2, apart=True) as cluster:
                 " is up again"
             ),
         )
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     read = census(cluster, "get", "k", KEYS, SIZE)
 verdict(set(read) == {"="}, f"after the restore: {tally(read)}")

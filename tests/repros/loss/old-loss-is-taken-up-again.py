@@ -31,7 +31,7 @@ with ByHand(shards=4) as cluster:
         cluster.boot(node)
     time.sleep(3)
     must(cluster, "accept-loss", yes=True)
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     time.sleep(32 if CONTROL else 0)
 
     # One keeper loses power too, so that some shards go to a worker that remembers no later view.

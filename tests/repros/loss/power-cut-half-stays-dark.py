@@ -34,6 +34,6 @@ with Racked(groups="000000", spares=DARK, shards=2, apart=True) as cluster:
         cluster.tell("create")
         print((cluster.dir / "keeper-0.log").read_text().splitlines()[-1])
         verdict(False, "no command brings the cluster back, with six servers, etcd and both keepers up")
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     read = census(cluster, "get", "k", KEYS, SIZE)
 verdict(set(read) == {"="}, f"after the restore: {tally(read)}")

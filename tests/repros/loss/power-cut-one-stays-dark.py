@@ -49,6 +49,6 @@ with ByHand(servers=6, shards=2, apart=True) as cluster:
         verdict(
             False, "no command brings the cluster back, with five of six servers, etcd and both keepers up"
         )
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     read = census(cluster, "get", "k", KEYS, SIZE)
 verdict(set(read) == {"="}, f"after the restore: {tally(read)}")

@@ -117,7 +117,7 @@ def damage_is_beyond_repair():
         sys.exit("the scrub found nothing beyond repair")
     run("drain", suspects[0].address, timeout_s=30)
     run("accept-loss", yes=True)
-    run("restore", backup, keep_existing=True)
+    run("restore", backup, keep_existing=True, without_archive=True)
     run("drain", suspects[0].address, undo=True)
 
 
@@ -125,7 +125,7 @@ def the_power_is_cut():
     restart(*cluster.etcds, *cluster.servers, *cluster.keepers)
     time.sleep(3)
     run("accept-loss", yes=True)
-    run("restore", backup, keep_existing=True)
+    run("restore", backup, keep_existing=True, without_archive=True)
 
 
 def drop_the_cluster_id():
@@ -142,7 +142,7 @@ def etcd_is_lost_with_the_power():
     drop_the_cluster_id()
     restart(*cluster.keepers)
     run("create", shards=1, timeout_s=15)
-    run("restore", backup, keep_existing=True)
+    run("restore", backup, keep_existing=True, without_archive=True)
 
 
 def the_servers_have_new_addresses():
@@ -155,7 +155,7 @@ def the_servers_have_new_addresses():
     restart(*cluster.keepers)
     time.sleep(1)
     run("create", shards=1, timeout_s=15)
-    run("restore", backup, keep_existing=True)
+    run("restore", backup, keep_existing=True, without_archive=True)
 
 
 STEPS = [

@@ -34,6 +34,6 @@ with ByHand(servers=5, code="2+1", shards=2, apart=True) as cluster:
             )
         if done.returncode == 0 and b"More has become unreadable" not in done.stderr:
             break
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     read = census(cluster, "get", "k", KEYS, SIZE)
 verdict(set(read) == {"="}, f"after the restore: {tally(read)}")

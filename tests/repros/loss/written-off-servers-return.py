@@ -29,7 +29,7 @@ with ByHand(servers=7, memory="1GiB", homes=1) as cluster:
 
     # The runbook's steps, for servers that are thought dead.
     must("accept-loss", yes=True, timeout_s=20)
-    must("restore", cluster.dir / "file", keep_existing=True)
+    must("restore", cluster.dir / "file", keep_existing=True, without_archive=True)
     until(lambda: cluster.run("remove-server", *gone).returncode == 0, 15, "remove-server")
     until(lambda: set(store.all(("SET", key, 40) for key in keys)) == {"OK"}, 10, "puts work")
     time.sleep(1)

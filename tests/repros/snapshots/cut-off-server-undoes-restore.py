@@ -44,7 +44,7 @@ with Racked(groups="000000", shards=2, apart=True) as cluster:
         cluster.boot(node)
     time.sleep(6)
     must(cluster, "accept-loss", yes=True, timeout_s=30)
-    must(cluster, "restore", cluster.dir / "backup", keep_existing=True)
+    must(cluster, "restore", cluster.dir / "backup", keep_existing=True, without_archive=True)
     assert set(census(cluster, "put", "new", KEYS, SIZE)) == {"="}
     print("epochs", [shard["epoch"] for shard in cluster.status()["shards"]], summary(cluster))
 

@@ -46,7 +46,11 @@ with Cluster(memory="256MiB", groups=2, servers=10, code="2+1", shards=2, silenc
     time.sleep(0.3)
     for node in nodes:
         subprocess.run(cluster.command("start", node, dir=cluster.dir), stdout=subprocess.DEVNULL, check=True)
-    until(lambda: cluster.run("accept-loss", "--yes", "--no-backup").returncode == 0, 60, "accept-loss")
+    until(
+        lambda: cluster.run("accept-loss", "--yes", "--no-backup", "--without-archive").returncode == 0,
+        60,
+        "accept-loss",
+    )
     reader, open_trades, torn = tessera.Client(), 0, 0
     for game, (gold, sword) in trades:
         was_open = reader.get(sword) is None and reader.get(gold) == b"old"

@@ -20,6 +20,7 @@ SALES = [(f"inventory:ann:{n}", f"inventory:bo:{n}") for n in range(20)]
 
 harness.BIN = NEW if CONTROL else OLD
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:

@@ -21,6 +21,7 @@ TRADES = [(f"inventory:seller:{n}", f"inventory:buyer:{n}") for n in range(50)]
 
 harness.BIN = NEW if CONTROL else OLD
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -38,8 +39,7 @@ with Archived(shards=2) as cluster:
         client.sync("", all_keys=True)
     time.sleep(2)
     cluster.lose_etcd_too()
-    cluster.must("restore", backup, "--keep-existing")
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         owners = [sum(client.get(key) is not None for key in trade) for trade in TRADES]
 verdict(set(owners) == {1}, f"of {len(TRADES)} swords, {owners.count(2)} are doubled, {owners.count(0)} gone")

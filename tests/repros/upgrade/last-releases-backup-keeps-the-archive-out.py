@@ -8,7 +8,7 @@ takes etcd too, and this release restores both in the manual's order. In the con
 import os
 
 from lib import harness
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.earlier import programs_of
 from lib.harness import CONTROL, isolate_with_package, verdict
 
@@ -19,6 +19,7 @@ KEYS = [f"inventory:{n}" for n in range(50)]
 
 harness.BIN = NEW if CONTROL else OLD
 with Archived(shards=4) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -28,12 +29,11 @@ with Archived(shards=4) as cluster:
         client.sync("", all_keys=True)
     harness.BIN, cluster.tessera = NEW, str(NEW / "tessera")
     cluster.lose_etcd_too()
-    cluster.run("restore", backup, "--keep-existing")
-    done = cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.restore_both(backup)
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"nothing"), values.count(None)
 verdict(
     old + absent == 0,
-    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent; the last restore: {done.stderr[:60]}",
+    f"of {len(KEYS)} synced keys, {old} are old and {absent} absent",
 )

@@ -20,6 +20,7 @@ TRADES = [(f"inventory:seller:{n}", f"inventory:buyer:{n}") for n in range(50)]
 
 harness.BIN = NEW if CONTROL else OLD
 with Archived(shards=2) as cluster:
+    cluster.other_keys = "backup"
     cluster.archive("inventory:")
     backup = cluster.dir / "monday.backup"
     with cluster.client() as client:
@@ -42,8 +43,7 @@ with Archived(shards=2) as cluster:
     cluster.must("archive", *(f"--to={a}" for a in ARCHIVERS.values()), *prefixes, "--no-wait")
     cluster.cut_power()
     cluster.accept_loss()
-    cluster.must("restore", *(cluster.dir / node for node in ARCHIVERS), "--keep-existing")
-    cluster.must("restore", backup, "--keep-existing")
+    cluster.restore_both(backup, [cluster.dir / node for node in ARCHIVERS], archive_first=True)
     with cluster.client() as client:
         owners = [sum(client.get(key) is not None for key in trade) for trade in TRADES]
 verdict(set(owners) == {1}, f"of {len(TRADES)} swords, {owners.count(2)} are doubled, {owners.count(0)} gone")

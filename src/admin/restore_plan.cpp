@@ -1,0 +1,166 @@
+#include "admin/restore_plan.h"
+
+namespace tessera::recovery {
+namespace {
+
+using Kind = Step::Kind;
+using Manner = Step::Manner;
+
+const Prefixes kEveryKey{""};
+
+Plan refuse(std::string why) { return {{TESSERA_INVALID, "nothing was restored. " + std::move(why)}, {}}; }
+
+Manner manner_of(const Order& order) { return order.overwrite ? Manner::kAll : Manner::kAbsentOrLost; }
+
+bool is_whole(const Order& order) { return !order.in_parts && !order.chooses; }
+
+// Whether the loss ends with this order, given the prefixes that the archive has brought back.
+bool ends_loss(const Situation& situation, const Order& order, const Prefixes& whole) {
+  if (!is_whole(order)) return false;
+  if (order.finish || order.backup || covers(whole, kEveryKey)) return true;
+  return situation.others_are_absent && covers(whole, situation.listed);
+}
+
+// The archive may have ended that loss, and then those of its keys that are absent have been deleted.
+bool follows_a_loss(const Situation& situation, const Order& order) {
+  return situation.has_had_a_loss && order.keep_existing && !order.chooses && !order.without_archive;
+}
+
+Verdict check_without_a_loss(const Situation& situation, const Order& order) {
+  if (order.finish || (order.backup && order.archive)) return {TESSERA_CONFLICT, "nothing awaits a restore"};
+  if (order.backup && follows_a_loss(situation, order) && situation.is_made_for_restore &&
+      situation.listed.empty()) {
+    return {TESSERA_CONFLICT,
+            "the restore for which this cluster was created has ended, so nothing was restored. To bring "
+            "back keys that have been deleted since the backup, pass --without-archive"};
+  }
+  return {};
+}
+
+// Where the archive has had its turn, a key that it has and the cluster lacks has been deleted.
+bool would_undo_deletes(const Situation& situation, const Order& order) {
+  return order.archive && !order.backup && !order.finish && !awaits_archive(situation) && !order.overwrite &&
+         !order.of_the_past && (order.archive_is_own || situation.is_made_for_restore);
+}
+
+Verdict check_after_a_refill(const Order& order) {
+  if (order.backup && order.without_archive && !order.chooses)
+    return {TESSERA_CONFLICT, "the archive has been restored already, so leave --without-archive out"};
+  // Once it has ended the loss, the same words would take the archived keys back too.
+  if (order.backup && !order.archive && order.overwrite && is_whole(order)) {
+    return {TESSERA_CONFLICT,
+            "the archived keys serve, so nothing was restored. Pass --keep-existing, or name the archive "
+            "with --archive"};
+  }
+  return {};
+}
+
+// Whatever the cluster holds is from an earlier try, and is replaced.
+Plan plan_for_all(const Situation& situation, const Order& order, const Files& files) {
+  const bool backup_is_newer = order.backup && !order.of_the_past && files.backup_ms > files.archive_ms;
+  const bool takes_archive = order.archive && !backup_is_newer;
+  const Prefixes whole = takes_archive ? files.archived.value_or(Prefixes()) : Prefixes();
+  if (order.in_parts && order.archive && backup_is_newer)
+    return refuse("The backup is newer than the archive, so give each part and --finish --without-archive");
+  // Either etcd is older than the archive, or the prefix was dropped and a backup may be newer.
+  const bool is_listed =
+      situation.listed.empty() ? covers(whole, kEveryKey) : covers(situation.listed, whole);
+  if (!order.backup && !order.finish && !is_listed && !situation.others_are_absent) {
+    return refuse(
+        "etcd does not list all the prefixes of this archive. Restore it together with a backup, as in "
+        "`tessera restore BACKUP --archive ARCHIVER`, or with `tessera restore --finish --archive ARCHIVER` "
+        "if there is none");
+  }
+
+  Plan plan;
+  if (order.backup) plan.steps.push_back({Kind::kLoadBackup, Manner::kUnseen, kEveryKey, whole});
+  if (order.in_parts) return plan;
+  // It comes second, because it can have later keys of a prefix that was being added.
+  if (takes_archive) plan.steps.push_back({Kind::kLoadArchive, Manner::kUnseen});
+  if (order.backup || order.archive)
+    plan.steps.push_back({.kind = Kind::kDeleteRest, .prefixes = order.backup ? kEveryKey : whole});
+  if (order.archive && backup_is_newer && files.backup_is_scan)
+    plan.steps.push_back({Kind::kAddArchivedIds, Manner::kLost});
+  plan.steps.push_back(ends_loss(situation, order, whole) ? Step{Kind::kSettle}
+                                                          : Step{.kind = Kind::kOpen, .prefixes = whole});
+  return plan;
+}
+
+// The archive comes first, since what a backup writes to a lost key keeps the archive's value out.
+Plan plan_for_some(const Situation& situation, const Order& order, const Files& files) {
+  Plan plan;
+  Prefixes left_out = order.without_archive ? Prefixes() : situation.listed;
+  if (order.archive && situation.stage == Stage::kSomeLost) {
+    // The archive has fallen behind with a prefix that has been dropped.
+    const bool yields = (order.backup || !(order.finish || situation.others_are_absent)) &&
+                        !situation.listed.empty() && !(order.overwrite && !order.backup);
+    const Prefixes own = yields ? situation.listed : kEveryKey;
+    plan.steps.push_back(
+        {Kind::kLoadArchive, order.overwrite && !order.backup ? Manner::kAll : Manner::kLost, own});
+    if (order.chooses) return plan;
+    left_out = common_prefixes(own, files.archived.value_or(Prefixes()));
+    // It cannot have got keys that have been lost all along.
+    if (situation.refill) left_out = common_prefixes(left_out, *situation.refill);
+    if (order.backup || !ends_loss(situation, order, left_out))
+      plan.steps.push_back({.kind = Kind::kOpen, .prefixes = left_out});
+  } else if (situation.stage == Stage::kRefilled && !order.without_archive) {
+    left_out = situation.refill.value();
+  }
+  if (order.backup) plan.steps.push_back({Kind::kLoadBackup, manner_of(order), kEveryKey, left_out});
+  if (ends_loss(situation, order, left_out)) plan.steps.push_back({Kind::kSettle});
+  return plan;
+}
+
+}  // namespace
+
+bool awaits_archive(const Situation& situation) {
+  return situation.stage == Stage::kAllLost || situation.stage == Stage::kSomeLost;
+}
+
+Verdict check_order(const Situation& situation, const Order& order) {
+  if (order.in_parts && !order.backup) return {TESSERA_INVALID, "--part needs a backup at one instant"};
+  if (order.chooses && order.backup && order.archive)
+    return {TESSERA_INVALID, "--key and --prefix take a backup or an archive, and not both"};
+  if (situation.stage == Stage::kEnding && is_whole(order)) return {};
+  if (would_undo_deletes(situation, order)) {
+    return {TESSERA_CONFLICT,
+            "no key awaits a restore from the archive, so nothing was restored. To bring back keys that have "
+            "been deleted or given up, name their time with --at"};
+  }
+  if (situation.stage == Stage::kNoLoss || situation.stage == Stage::kEnding)
+    return check_without_a_loss(situation, order);
+  if (situation.stage == Stage::kRefilled) return check_after_a_refill(order);
+  if (situation.stage == Stage::kAllLost && order.chooses) {
+    return {TESSERA_CONFLICT,
+            "every key is lost, so nothing was restored. Restore all of them before you choose some"};
+  }
+  // After a loss of everything, etcd's silence about an archive proves nothing.
+  const bool may_have_archive = situation.stage == Stage::kAllLost || !situation.listed.empty();
+  if (may_have_archive && !order.archive && !order.without_archive && !order.chooses) {
+    return {TESSERA_CONFLICT,
+            "nothing was changed, because an archive may have later writes. Name each of its copies with "
+            "--archive. If there is none, or to give its keys up, pass --without-archive"};
+  }
+  return {};
+}
+
+Plan plan_restore(const Situation& situation, const Order& order, const Files& files) {
+  if (Verdict verdict = check_order(situation, order); verdict.status != TESSERA_OK)
+    return {std::move(verdict), {}};
+  if (situation.stage == Stage::kEnding && is_whole(order)) return {{}, {{Kind::kSettle}}};
+  if (awaits_archive(situation) && order.archive && !files.archived && !order.chooses && !order.finish &&
+      !order.allows_torn && (order.backup || !situation.others_are_absent)) {
+    return refuse(
+        "These files of 0.4.0 do not name their prefixes, so a backup might bring deleted keys back. List "
+        "them with `tessera archive --no-wait`, or pass --allow-torn");
+  }
+  if (situation.stage == Stage::kAllLost) return plan_for_all(situation, order, files);
+  const bool is_open = situation.stage == Stage::kSomeLost || situation.stage == Stage::kRefilled;
+  if (is_open && (order.backup || order.finish || awaits_archive(situation)))
+    return plan_for_some(situation, order, files);
+  if (!order.backup) return {{}, {{Kind::kLoadArchive, manner_of(order)}}};
+  const Prefixes left_out = follows_a_loss(situation, order) ? situation.listed : Prefixes();
+  return {{}, {{Kind::kLoadBackup, manner_of(order), kEveryKey, left_out}}};
+}
+
+}  // namespace tessera::recovery

@@ -1,0 +1,95 @@
+// Decides what a restore does: which source gives which keys, and when the loss ends. It goes by the
+// command, the files and the spec alone, so a repeat after an interruption decides the same.
+#pragma once
+
+#include <optional>
+
+#include "client/store.h"
+#include "format/archiving.h"
+
+namespace tessera::recovery {
+
+enum class Stage : uint8_t {
+  kNoLoss,
+  // No client has seen any key since. etcd may be older than the archive, or of a new cluster.
+  kAllLost,
+  // The other keys serve. Their servers have kept the spec, so it is current.
+  kSomeLost,
+  kRefilled,  // The archive's keys serve, and the others await a backup.
+  kEnding,    // The spec has the loss as settled, and some keeper has yet to act on that.
+};
+
+struct Situation {
+  Stage stage = Stage::kNoLoss;
+  Prefixes listed;                 // That the spec archives.
+  std::optional<Prefixes> refill;  // See Spec::refill. It can be of an earlier loss that is still open.
+  bool others_are_absent = false;  // See OtherKeys.
+  bool has_had_a_loss = false;
+  bool is_made_for_restore = false;  // See Spec::starts_lost.
+};
+
+// The words of `tessera restore`. A cold start has only `archive`, and perhaps `finish`.
+struct Order {
+  bool backup = false;
+  bool archive = false;
+  bool finish = false;  // No further restore follows.
+  bool without_archive = false;
+  bool in_parts = false;
+  bool chooses = false;  // It names keys or prefixes.
+  bool overwrite = false;
+  bool keep_existing = false;
+  bool of_the_past = false;
+  bool allows_torn = false;
+  bool archive_is_own = false;
+};
+
+// What the files say. Times are the cluster's.
+struct Files {
+  int64_t backup_ms = 0;
+  bool backup_is_scan = false;
+  int64_t archive_ms = 0;
+  // The archive has every key of these. Files of 0.4.0 may not tell.
+  std::optional<Prefixes> archived;
+};
+
+struct Step {
+  enum class Kind : uint8_t {
+    kLoadBackup,
+    kLoadArchive,
+    kAddArchivedIds,  // To the values that are there, since a scan has no request ids.
+    kDeleteRest,      // Of the keys that were there before the first step, those that no step has written.
+    kOpen,            // The keys of `prefixes` serve from now on, and the archive is no longer awaited.
+    kSettle,          // The keys that are still lost become absent.
+  };
+  // Which keys a load writes.
+  enum class Manner : uint8_t {
+    kAbsentOrLost,
+    kAll,
+    kLost,
+    kUnseen,  // All, but only while its shard answers "lost" for every key.
+  };
+
+  Kind kind{};
+  Manner manner{};
+  Prefixes prefixes{""};
+  Prefixes left_out;
+
+  bool has(Bytes key) const { return has_prefix(prefixes, key) && !has_prefix(left_out, key); }
+  friend bool operator==(const Step&, const Step&) = default;
+};
+
+struct Plan {
+  Verdict verdict;  // A refusal has no steps.
+  std::vector<Step> steps;
+
+  bool has(Step::Kind kind) const { return std::ranges::count(steps, kind, &Step::kind) != 0; }
+};
+
+// The refusals that need no files, which take long to check.
+Verdict check_order(const Situation& situation, const Order& order);
+// Whether the order's archive is to bring lost keys back, and so must have every synced write.
+bool awaits_archive(const Situation& situation);
+
+Plan plan_restore(const Situation& situation, const Order& order, const Files& files);
+
+}  // namespace tessera::recovery

@@ -1,0 +1,104 @@
+#include "cli/restore_steps.h"
+
+#include "backup/failure.h"
+#include "backup/filtered_source.h"
+
+namespace tessera::backup {
+namespace {
+
+using recovery::Step;
+using Kind = Step::Kind;
+using Manner = Step::Manner;
+
+class IdsOnly final : public Source {
+ public:
+  explicit IdsOnly(Source& all) : all_(all) {}
+
+  uint64_t file_bytes() const override { return all_.file_bytes(); }
+  bool next(Block& block) override {
+    while (all_.next(block)) {
+      std::erase_if(block.entries, [](const Entry& entry) { return entry.request_ids.empty(); });
+      for (Entry& entry : block.entries)
+        entry = {.key = entry.key, .absent = true, .request_ids = entry.request_ids};
+      if (!block.entries.empty()) return true;
+    }
+    return false;
+  }
+
+ private:
+  Source& all_;
+};
+
+}  // namespace
+
+ClientSettings settings_for(Manner manner, ClientSettings settings, const cli::OpenLoss& loss) {
+  settings.last_loss = loss.last_number;
+  settings.refills = manner == Manner::kLost;
+  settings.replaces = manner == Manner::kUnseen;
+  return settings;
+}
+
+void StepTaker::take(const recovery::Plan& plan) {
+  const ClientSettings unseen = settings_for(Manner::kUnseen, job_.config.client, loss_);
+  if (const auto step = std::ranges::find(plan.steps, Kind::kDeleteRest, &Step::kind);
+      step != plan.steps.end()) {
+    sweep(unseen, "", Sweep::kAllKeys, [&](Bytes key) {
+      if (step->has(key)) rest_.emplace(key);
+      return false;
+    });
+  }
+  for (const Step& step : plan.steps) {
+    switch (step.kind) {
+      case Kind::kLoadBackup:
+        load(step, *job_.backup);
+        break;
+      case Kind::kLoadArchive:
+        load(step, *job_.archive);
+        break;
+      case Kind::kAddArchivedIds:
+        add_ids(step);
+        break;
+      case Kind::kDeleteRest:
+        if (!rest_.empty()) delete_keys(unseen, {rest_.begin(), rest_.end()});
+        break;
+      case Kind::kOpen:
+      case Kind::kSettle: {
+        require_same_loss();
+        cli::Admin admin(job_.config);
+        step.kind == Kind::kOpen ? cli::open_refilled(admin, {loss_.number, step.prefixes})
+                                 : cli::settle_loss(admin, loss_.number);
+      }
+    }
+  }
+  if (!plan.has(Kind::kSettle) && plan.steps.back().kind != Kind::kOpen) require_same_loss();
+}
+
+void StepTaker::load(const Step& step, Source& source) {
+  const ClientSettings client = settings_for(step.manner, job_.config.client, loss_);
+  const bool replaces = step.manner == Manner::kUnseen;
+  if (job_.sweeps_ids && !replaces && step.manner != Manner::kLost)
+    sweep(client, "", Sweep::kIdsOfAbsentKeys, std::bind_front(&Step::has, &step));
+  const auto passes = [&, has_rest = !rest_.empty()](Bytes key) {
+    if (!step.has(key)) return false;
+    if (has_rest) {
+      const std::scoped_lock held(mutex_);
+      rest_.erase(std::string(key));
+    }
+    return true;
+  };
+  FilteredSource share(source, passes, replaces);
+  restore(client, share, job_.threads, replaces || step.manner == Manner::kAll, loss_.number != 0, tally_);
+}
+
+void StepTaker::add_ids(const Step& step) {
+  IdsOnly ids(*job_.archive);
+  restore(settings_for(step.manner, job_.config.client, loss_), ids, job_.threads, false, true, tally_);
+}
+
+// Its keys may be among those that have been written.
+void StepTaker::require_same_loss() const {
+  if (cli::await_open_loss(job_.config).number > loss_.number)
+    throw Failure(TESSERA_UNAVAILABLE, "a loss was accepted while the restore ran");
+}
+
+}  // namespace tessera::backup

@@ -1,0 +1,43 @@
+// Takes the steps of a restore's plan, for `tessera restore` and for a cold start.
+#pragma once
+
+#include <unordered_set>
+
+#include "backup/restore.h"
+#include "cli/open_loss.h"
+
+namespace tessera::backup {
+
+class StepTaker {
+ public:
+  struct Job {
+    Config config;
+    unsigned threads = 1;
+    Source* backup = nullptr;
+    Source* archive = nullptr;
+    // Deleted keys forget their request ids too, as in a rollback.
+    bool sweeps_ids = false;
+  };
+
+  StepTaker(Job job, const cli::OpenLoss& loss) : job_(std::move(job)), loss_(loss) {}
+
+  // It throws a Failure if it cannot take them all.
+  void take(const recovery::Plan& plan);
+  void require_same_loss() const;
+  const Restored& tally() const { return tally_; }
+
+ private:
+  void load(const recovery::Step& step, Source& source);
+  void add_ids(const recovery::Step& step);
+
+  Job job_;
+  const cli::OpenLoss& loss_;
+  Restored tally_;
+  std::mutex mutex_;
+  std::unordered_set<std::string> rest_;  // For Step::Kind::kDeleteRest.
+};
+
+ClientSettings settings_for(recovery::Step::Manner manner, ClientSettings settings,
+                            const cli::OpenLoss& loss);
+
+}  // namespace tessera::backup
