@@ -1,6 +1,7 @@
 #include "sim/run.h"
 
 #include "admin/admin.h"
+#include "format/vote_only.h"
 #include "sim/additions.h"
 #include "sim/archives.h"
 #include "sim/audit.h"
@@ -127,10 +128,33 @@ class Run {
     while (candidates.size() < 2 * cluster_.servers.size())
       candidates.push_back(&dice.among(cluster_.servers));
     CrashBudget budget(cluster_);
+    std::map<std::string, ServerProcess*> victims;  // By address.
     for (ServerProcess* candidate : candidates) {
-      for (ServerProcess* victim : budget.spend(*candidate)) nemesis.take_out(*victim);
+      for (ServerProcess* victim : budget.spend(*candidate)) {
+        nemesis.take_out(*victim);
+        victims.emplace(victim->role.address, victim);
+      }
     }
+    replace_all_beyond_half(victims);
     read_every_key();
+  }
+
+  // Large racks can hold over half of all servers, and the rest may not tell the time alone. An operator then
+  // puts empty servers in place of as few as that takes.
+  void replace_all_beyond_half(const std::map<std::string, ServerProcess*>& victims) {
+    size_t listed = 0;
+    std::vector<ServerProcess*> out;
+    for (const ServerSpec& server : cluster_.views().at(ShardId{0}).spec.servers) {
+      if (is_leaving(server)) continue;
+      ++listed;
+      if (victims.contains(server.address)) out.push_back(victims.at(server.address));
+    }
+    for (; 2 * out.size() > listed; out.pop_back()) {
+      cluster_.world.trace(Detail::kEvents, "operator: replace {}", out.back()->role.address);
+      if (out.back()->running()) out.back()->crash();
+      if (out.back()->machine.paused()) out.back()->machine.resume();
+      out.back()->start();
+    }
   }
 
   // Within the ten seconds that a request waits by default.
