@@ -380,7 +380,8 @@ Task<Cause> Transaction::end_doubt() {
   const bool aborted = std::ranges::any_of(undoing.all(), [](const Part& undo) {
     return undo.cause.status == TESSERA_OK && undo.finding.met_own_intent;
   });
-  co_return aborted ? kInterrupted : kUnknownCommit;
+  if (aborted) co_return kInterrupted;
+  co_return undoing.all_succeeded() ? kFateHidden : kUnknownCommit;
 }
 
 // ---- Tidying up ----
