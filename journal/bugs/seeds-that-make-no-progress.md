@@ -1,11 +1,41 @@
 # `seeds-that-make-no-progress`
 
-**Found by** the simulator at `1b1f6bc5`, where `tessera-sim --seeds N --trace 2` shows each. All are open. No fix has been tried, and none has a story.
+**Found by** the simulator at `1b1f6bc5`, and the last at `59e0b47a`. No answer was wrong in any of them. Each was traced at a commit where it still fails, because a later one only gives it another run.
 
-| seed | how it showed | what is known of its cause |
-|---|---|---|
-| 94024299 | The cluster never becomes whole. | With an `m` of 1, one member restarts empty, and the home does so 0.6 s later. A third server is listed as down. The view still names the first one's old life, although the simulator had called the cluster whole. The shard then waits for the operator, since most of its servers have restarted. The simulator may have allowed the second crash too early. |
-| 94042430 | The cluster never becomes whole. | With an `m` of 2, a second standby restarts empty while the failover for the first is only a draft. The shard then waits for the operator in the same way. Its voters were not counted. |
-| 94025719 | A commit ends as unknown a second after the faults have stopped. | A planned move replays the log during the commit, and later writes hide its fate. The simulator excuses that only with the message of `kFateHidden`, and this commit has another. Why the commit's fence did not decide it is not traced. |
-| 94034492 | One simulated second takes over 30 s of the processor. | It has 16 shards, 48 clients and a fold age of 10 ms. After the faults a keeper cleans segments in quick succession. Whether that ever ends is not known. |
-| 94059992 | A loss is never settled. | It is not traced. |
+## A dead server got a vote (94024299 and 94042430)
+
+**How it showed.** The cluster never became whole, and a shard waited for the operator after no more crashes than it had promised to survive.
+
+**Cause.** A survey found a server up, and the commit that said so then waited for up to 1.9 s. Meanwhile that server died. The published view did not count on it, so status rightly called the cluster whole. The late view then listed it as up, and the next commit gave it a vote. With later crashes, the dead were a quorum.
+
+**A wrong guess** was that the keeper had waited for etcd, and should survey again after that. In 94024299 it had waited for two servers that dropped large packets, inside the commit and after its view was fixed. The next survey would not have helped either. It kept the server as up, because a restarted one cannot be claimed without etcd, and a failing one is given some patience.
+
+**Fix.** A member gets a vote only while the keeper holds it (`ShardTerm::as_electorate`). The view that lists it as up has then reached it, so any death that status could miss has ended the connection. At `209b6c9d`, 94024299 then runs the same up to the commit of that vote, and passes. The trace of 94042430 shows the same order of events, but the fix changes that run earlier.
+
+**Test.** `AServerDiesBeforeItsReturnIsPublished` catches `votes_for_the_dead`.
+
+## Placing a segment took cubic time (94034492)
+
+**How it showed.** One simulated second took over 30 s of the processor. It looked like a loop of cleaning, but a count of the scheduler's steps found none.
+
+**Cause.** `pick_member` asked `is_eligible` about each member for each column. While a shard changes groups, that worked out the working group each time, from every member's entry in the spec. With 32 servers and 16 shards, 82% of the time went to finding addresses in the spec. A real keeper pays that too, at each step of a shard that has helper threads.
+
+**Fix.** Placement works the group out once for each column. With that change alone the seed passes at `209b6c9d`, in 54 s for the whole run. No test times it.
+
+## A hidden commit had the wrong message (94025719)
+
+A planned move replayed the log during a commit, and later writes hid its fate. The transaction changed only its anchor and had no request id, so no other key could show what had happened, and "unknown" was right. But the message said only that a fault had interrupted it. It now says that later writes hide the fate, as that of any other write does, and the simulator allows exactly that after a move.
+
+## The simulator's operator ignored a justified doubt (94059992)
+
+Five of six servers crashed, and with them most copies of some drafts. etcd went on to a later epoch from an older view. The sixth server then returned with the last draft, and the keeper rightly asked for `recover-etcd`.
+
+The simulator's operator runs that only if the servers' memory bears the doubt out, and looked only for a view that is younger than etcd's. It now also accepts a draft that is past the revision from which etcd went on. With that change alone the seed runs the same at `1b1f6bc5` up to the operator's choice, and passes.
+
+## The last copy moved unseen (2000001394)
+
+**Cause.** The standby was known at a borrowed address, whose own server then returned. The home restarted, and the keeper had no descriptors with which to find the standby at its own address. It waits for such displaced voters, but did so only while it held one of the copies. So it marked the view as unproven, and the standby had lost its vote by the time it turned up.
+
+**Fix.** It also waits while it holds any voter. Only with neither a copy nor a voter left does the loss look like a power cut. The cost is that of [`moved-server-counts-as-gone`](whole-too-early.md#moved-server-counts-as-gone).
+
+**Test.** `TheStandbyMovesUnseenAsTheHomeRestarts` failed in 20 of 20 seeds without the fix, and passed 300 with it.

@@ -237,8 +237,17 @@ bool ShardTerm::is_shown_by_a_copy() const {
          std::ranges::any_of(view_.copies, std::bind_front(&View::is_up, &view_), &Copy::member);
 }
 
+// A commit can wait for seconds, so a member that it lists as up may have died since the survey. Status may
+// have called the shard whole meanwhile, and a vote for that member would then cost the shard a crash.
+View ShardTerm::as_electorate(View view) const {
+  for (Member& member : view.members)
+    member.up =
+        member.up && (votes(view_, member.id) || is_held(member) || TESSERA_MUTANT(votes_for_the_dead));
+  return view;
+}
+
 bool ShardTerm::voters_are_due() const {
-  return spread_ && !has_due_voters(view_, context_.board.read()->contested);
+  return spread_ && !has_due_voters(as_electorate(view_), context_.board.read()->contested);
 }
 
 Task<bool> ShardTerm::commit(View next) {
@@ -269,7 +278,10 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   next.generation = waits ? view_.generation : view_.generation.next(env().random());
   next.origin = waits ? view_.origin : Origin{view_.term, next.revision};
   if (!may_be_read_in_its_pause(next)) next.read_from.clear();
-  pass_on_votes(view_, spread_, context_.board.read()->contested, next);
+  View electorate = as_electorate(next);
+  pass_on_votes(as_electorate(view_), spread_, context_.board.read()->contested, electorate);
+  next.voters = std::move(electorate.voters);
+  next.former_voters = std::move(electorate.former_voters);
   if (lacks_etcd() && !holds_enough_for_draft(next)) co_return CommitResult::kInterrupted;
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
@@ -342,14 +354,14 @@ bool ShardTerm::holds_enough_for_draft(const View& draft) {
 // Whether displaced members could still prove the view from an address that has yet to answer. Once it is
 // marked as unproven they lose their votes, and only the operator can vouch for the copies that are left.
 bool ShardTerm::voters_may_turn_up(const View& view) const {
-  const auto is_left = [&](const Copy& copy) {
-    return view.member(copy.member) != nullptr && is_held(*view.member(copy.member));
-  };
+  const auto is_left = [&](uint32_t id) { return view.member(id) != nullptr && is_held(*view.member(id)); };
+  // Otherwise it looks like a power cut. The last copy may itself be among the displaced.
+  const bool any_is_left = std::ranges::any_of(view.copies, is_left, &Copy::member) ||
+                           std::ranges::any_of(view.voters, is_left, &Voter::member);
   const auto at_best = [this](const Member& member) {
     return presence_of(member, is_held(member) || servers_.is_replaced(member));
   };
-  return !servers_.holds_every_address() && std::ranges::any_of(view.copies, is_left) &&
-         !view.accepts_losses() &&
+  return !servers_.holds_every_address() && any_is_left && !view.accepts_losses() &&
          std::ranges::count(context_.board.read()->spec.losses, shard_, &Loss::shard) == 0 &&
          !may_have_gone_on(view, at_best);
 }

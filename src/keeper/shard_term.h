@@ -88,6 +88,8 @@ class ShardTerm final : public ShardOwner {
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
   bool holds_quorum(const View& view);
+  // The view by which voters are chosen. A member that has no vote yet is up in it only while it is held.
+  View as_electorate(View view) const;
   Presence presence_of(const Member& member, bool counts) const;
   bool voters_may_turn_up(const View& view) const;
   Task<bool> prove();

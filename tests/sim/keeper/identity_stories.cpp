@@ -1,5 +1,6 @@
 // Servers, views and addresses that come back from the past.
 #include "format/chunk.h"
+#include "keeper/failover/election.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
@@ -879,11 +880,11 @@ void an_idle_client_outlives_every_server(Stage& stage) {
 }
 
 // For a moment the server seems to have been replaced, and with the home it is most of the voters.
-template <bool kIsSeenThereFirst>
+template <bool kIsSeenThereFirst, bool kHasTheLastCopy = false>
 void a_server_returns_to_its_address_as_the_home_restarts(Stage& stage) {
   stage.put_some();
   ServerProcess& dead = *stage.bystanders().front();
-  ServerProcess& mover = *stage.bystanders().back();
+  ServerProcess& mover = kHasTheLastCopy ? stage.standby() : *stage.bystanders().back();
   dead.kill();
   stage.network.redirect(dead.role.address, &mover.machine);
   stage.network.redirect(mover.role.address, &dead.machine);
@@ -904,6 +905,23 @@ void a_server_returns_to_its_address_as_the_home_restarts(Stage& stage) {
   if (!kIsSeenThereFirst) stage.world.run_for(1s);
   stage.network.redirect(mover.role.address, nullptr);
   stage.until_failover();
+}
+
+// It dies while the keeper waits for the commit that lists it as up. Status may call the shard whole then.
+void a_server_dies_before_its_return_is_published(Stage& stage) {
+  stage.put_some();
+  ServerProcess& absentee = *stage.bystanders().back();
+  const uint32_t member = stage.view().member_at(absentee.role.address)->id;
+  stage.hold(stage.keeper(), absentee);
+  stage.await("it has lost its vote", [&] { return !votes(stage.view(), member); });
+  stage.release(stage.keeper(), absentee);
+  expect(stage.world.run_until([&] { return stage.view().is_up(member); }, 10s), "it returns");
+  stage.keeper().machine.pause();
+  absentee.kill();
+  stage.world.run_for(5ms);
+  stage.keeper().machine.resume();
+  expect(!stage.world.run_until([&] { return votes(stage.view(), member); }, 2s),
+         "a dead server gets no vote");
 }
 
 // The view then has no member at the home's own address, although it answers there too.
@@ -1007,6 +1025,14 @@ std::vector<Story> identity_stories() {
        a_server_returns_to_its_address_as_the_home_restarts<false>,
        {.servers = 4},
        {}},
+      {"TheStandbyMovesUnseenAsTheHomeRestarts",
+       a_server_returns_to_its_address_as_the_home_restarts<false, true>,
+       {.servers = 4},
+       {}},
+      {"AServerDiesBeforeItsReturnIsPublished",
+       a_server_dies_before_its_return_is_published,
+       {},
+       {"votes_for_the_dead"}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {}},
       {"ABusyClientIsCutOffWithServersThatAreGivenUp",
        a_busy_client_is_cut_off_with_servers_that_are_given_up,
