@@ -46,6 +46,8 @@ std::vector<Story> request_id_stories();
 std::vector<Story> transaction_stories();
 std::vector<Story> transaction_fault_stories();
 std::vector<Story> transaction_turn_stories();
+// Transactions whose keys a split deals to different shards.
+std::vector<Story> transaction_split_stories();
 // Transactions in a cluster that archives only some keys.
 std::vector<Story> prefix_stories();
 // An index that is resized while it is in use.
