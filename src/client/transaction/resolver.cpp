@@ -73,14 +73,17 @@ Task<> Resolver::read_past(Bytes key, Sight seen, Waiter waiter, Reading& readin
     Fate fate = Fate::kOpen;
     Cause cause;
     if (const auto& intent = guard.intent; intent && intent->id != gone) {
-      cause = co_await learn_effect(key, *intent, waiter.deadline, fate);
+      bool is_claimed = false;
+      cause = co_await learn_effect(key, *intent, waiter.deadline, fate, is_claimed);
       if (fate == Fate::kGone && !TESSERA_MUTANT(get_trusts_abort)) {
         TESSERA_PROBE("get met the intent of an ended attempt");
         gone = intent->id;
         continue;
       }
       // By now a value that the attempt has tested may have expired, and its commit may still be on its way.
-      if (fate == Fate::kOpen && intent->changes && is_old(intent->began_ms) && can_end(key, *intent) &&
+      // Such a commit has claimed the anchor, since none begins after its deadline.
+      if (fate == Fate::kOpen && intent->changes && is_old(intent->began_ms) &&
+          (can_end(key, *intent) || (is_claimed && !TESSERA_MUTANT(get_passes_an_old_commit))) &&
           !TESSERA_MUTANT(get_passes_old_intent))
         fate = Fate::kChecking;
       if (fate == Fate::kChecking && !can_end(key, *intent) &&
@@ -117,10 +120,11 @@ Task<bool> Resolver::has_missed_its_commit(const Intent& intent, Time deadline) 
 }
 
 // As much of the fate of an intent on the key as a get needs.
-Task<Cause> Resolver::learn_effect(Bytes key, const Intent& intent, Time deadline, Fate& fate) {
+Task<Cause> Resolver::learn_effect(Bytes key, const Intent& intent, Time deadline, Fate& fate,
+                                   bool& is_claimed) {
   if (!intent.changes && !intent.hides) co_return Cause{};
   if (key != intent.anchor || TESSERA_MUTANT(commit_past_lock))
-    co_return co_await look_at_anchor(intent, deadline, fate);
+    co_return co_await look_at_anchor(intent, deadline, fate, &is_claimed);
   // The anchor's intent lacks the new value, so news of a commit that came after its sight is of no use.
   fate = Fate::kChecking;
   co_return Cause{};
@@ -169,7 +173,7 @@ Task<Sight> Resolver::look(Bytes key, Time deadline) {
 }
 
 // It sets the fate only if it succeeds.
-Task<Cause> Resolver::look_at_anchor(const Intent& intent, Time deadline, Fate& fate) {
+Task<Cause> Resolver::look_at_anchor(const Intent& intent, Time deadline, Fate& fate, bool* is_claimed) {
   const Sight anchor = co_await look(intent.anchor, deadline);
   // A given-up key becomes absent only once the restore has ended, so a restore cannot wait for that.
   const bool given_up = anchor.cause.status == TESSERA_LOST && host_.cluster.settings().restores;
@@ -182,6 +186,7 @@ Task<Cause> Resolver::look_at_anchor(const Intent& intent, Time deadline, Fate& 
   }
   if (given_up && found != Fate::kLost) co_return anchor.cause;
   fate = found;
+  if (is_claimed != nullptr) *is_claimed = anchor.is_claimed;
   co_return Cause{};
 }
 

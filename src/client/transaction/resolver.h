@@ -56,12 +56,12 @@ class Resolver {
   WaitList& wait_list() { return wait_list_; }
 
  private:
-  Task<Cause> learn_effect(Bytes key, const Intent& intent, Time deadline, Fate& fate);
+  Task<Cause> learn_effect(Bytes key, const Intent& intent, Time deadline, Fate& fate, bool& is_claimed);
   Task<Cause> settle_reading(Bytes key, const Guard& guard, Fate fate, int64_t ends_at_ms, Waiter waiter,
                              bool& stands);
   Task<bool> has_missed_its_commit(const Intent& intent, Time deadline);
   Task<Sight> look(Bytes key, Time deadline);
-  Task<Cause> look_at_anchor(const Intent& intent, Time deadline, Fate& fate);
+  Task<Cause> look_at_anchor(const Intent& intent, Time deadline, Fate& fate, bool* is_claimed = nullptr);
   Task<Cause> write(Bytes key, Role role, const Intent& terms, Time deadline, Finding& finding);
   Task<Cause> await_end(Bytes key, const Intent& intent, Waiter waiter, Fate& fate);
   bool takes_writes(Bytes key) const;

@@ -235,6 +235,45 @@ void gets_meet_a_checking_trade_with_no_keeper(Stage& first) {
   }
 }
 
+// The offer outlasts the deadline by so much that the intents hide nothing. The owner stops after each of its
+// messages in turn, and the last of them is on its way until the offer has expired.
+void a_commit_is_held_up_past_an_expiry_with_no_keeper(Stage& first) {
+  int passed = 0;
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    Stage stage = first.twin();
+    Trader reader(stage);
+    Trader owner(stage);
+    Steps steps = owner.prepare({"anchor", "prize"});
+    for (const Bytes key : {"offer", "poster"}) {
+      tessera_request put = step(TESSERA_PUT, key, "open");
+      put.expiry = TESSERA_EXPIRY_AFTER;
+      put.expiry_ms = 4000;
+      owner.call(put);
+    }
+    steps.push_back(step(TESSERA_GET, "offer"));
+    steps.back().condition = TESSERA_IF_PRESENT;
+    owner.submit(steps, kHasty);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.freeze();
+    stage.keeper().kill();
+    for (int i = 0; i < 9; ++i, stage.world.run_for(500ms)) reader.get("poster");
+    expect(reader.get("poster").empty(), "the offer's time is over");
+    tessera_request get = step(TESSERA_GET, "prize");
+    get.timeout_ms = 500;
+    const Answer seen = reader.call(get);
+    const bool is_claimed =
+        std::ranges::any_of(stage.image().slots(stage.view().copies.front()), &Slot::claims);
+    expect(seen.status == TESSERA_OK || is_claimed, "a get waits only for a commit that has begun");
+    passed += seen.value == "old" && has_guard(stage) ? 1 : 0;
+    owner.thaw();
+    stage.world.run_for(100ms);
+    stage.add_keeper();
+    expect(seen.status != TESSERA_OK || reader.get("prize") == seen.value,
+           "it takes effect before the offer expires, or never");
+  }
+  expect(passed > 0, "gets have read past the intent");
+}
+
 void a_frozen_trade_outlasts_its_id(Stage& stage) {
   Trader bo(stage);
   bo.call(count_both(), kWithId);
@@ -536,6 +575,10 @@ std::vector<Story> transaction_fault_stories() {
        kLongLog,
        {},
        "no get waits for an owner that stopped in its commit"},
+      {"ACommitIsHeldUpPastAnExpiryWithNoKeeper",
+       a_commit_is_held_up_past_an_expiry_with_no_keeper,
+       kLongLog,
+       {"get_passes_an_old_commit"}},
       {"TradesWaitForASilentGroup", trades_wait_for_a_silent_group, kTwoGroups, {"steps_stay_charged"}},
       {"AnUnknownCommitsAnchorIsLostForAWhile",
        an_unknown_commits_anchor_is_lost_for_a_while,
