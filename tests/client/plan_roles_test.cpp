@@ -250,6 +250,21 @@ TEST(Plan, ALeasesTokenRisesAcrossAnyWriteWhileTheTimeStandsStill) {
   }
 }
 
+TEST(Plan, ALeasesTokenRisesAcrossARestoreWhileTheTimeStandsStill) {
+  Key key;
+  ASSERT_EQ(key.lease("ann", 0, 500), TESSERA_OK);
+  const std::string ids_in_backup(key.record().request_ids);
+  for (const Bytes restored_ids : {Bytes(), Bytes(ids_in_backup), Bytes(ids_in_backup)}) {
+    const int64_t last = key.outcome().counter;
+    Submission& restore = key.add(TESSERA_DELETE);
+    restore.forgets_ids = true;
+    restore.restored_ids = restored_ids;
+    ASSERT_THAT(key.run(), ElementsAre(TESSERA_OK));
+    ASSERT_EQ(key.lease("bo", 0, 500), TESSERA_OK);
+    EXPECT_GT(key.outcome().counter, last);
+  }
+}
+
 TEST(Plan, ALeaseCanBeRenewedAndReleasedInFullMemory) {
   Key key;
   ASSERT_EQ(key.lease("ann", 0, 500), TESSERA_OK);

@@ -207,13 +207,19 @@ void Planner::restore_ids(const Submission& request) {
   // A key that was absent then, and is left so, has had nothing rolled back. It keeps its later ids.
   const bool adds =
       request.op == TESSERA_DELETE && request.condition == TESSERA_IF_ABSENT && !request.restored_ids.empty();
+  // A lease's token has been given out, so it is not rolled back.
+  const auto found = std::ranges::find_if(plan_.ids, token_in);
+  const std::optional<RequestId> token = found != plan_.ids.end() ? std::optional(*found) : std::nullopt;
   if (!adds) plan_.ids.clear();
   plan_.new_ids = 0;
   for (size_t end = request.restored_ids.size(); end > 0; end -= sizeof(RequestId)) {
     const auto id = load<RequestId>(&request.restored_ids[end - sizeof(RequestId)]);
+    if (token && token_in(id) != 0) continue;
     if (adds && (remembered(id) != nullptr || plan_.ids.size() >= given_.max_request_ids)) continue;
     if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.insert(plan_.ids.begin(), id);
   }
+  if (token && !adds && plan_.ids.size() < given_.max_request_ids)
+    plan_.ids.insert(plan_.ids.begin(), *token);
 }
 
 void Planner::remember_id(const Submission& request) {
