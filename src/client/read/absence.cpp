@@ -47,6 +47,9 @@ void Get::conclude_absent() {
   Findings& findings = extras_->findings;
   if (findings.unreadable) return retry();
   if (findings.damaged || findings.lost) {
+    for (const SlotAt seen : findings.neighbours) {
+      if (extras_->anchors.only_seems_lost(seen, hash_.fingerprint())) findings.damaged = seen.index;
+    }
     job().delay = report_slot(shard(), route(), findings.damaged);
     return retry();
   }

@@ -161,6 +161,10 @@ bool BucketAnchors::vouch_for(SlotAt seen) const {
          TESSERA_MUTANT(client_ignores_anchors);
 }
 
+bool BucketAnchors::only_seems_lost(SlotAt seen, uint32_t fingerprint) const {
+  return casts_doubt(seen.slot, fingerprint) && !vouch_for(seen) && !TESSERA_MUTANT(garbled_slot_is_lost);
+}
+
 inline void RecordRead::aim(const Geometry& geometry, const Route& route, Slot slot, uint64_t limit) {
   bytes_ = {};
   version_ = slot.version();

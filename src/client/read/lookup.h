@@ -19,6 +19,8 @@ class BucketAnchors {
  public:
   void read(Round& round, Link& home, const Route& route, KeyHash hash);
   bool vouch_for(SlotAt seen) const;
+  // Damage that passes a slot's check can make it look like a lost one. A keeper repairs that.
+  bool only_seems_lost(SlotAt seen, uint32_t fingerprint) const;
 
  private:
   std::array<SlotIndex, kKeyBuckets> starts_;

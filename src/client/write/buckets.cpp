@@ -17,9 +17,10 @@ bool Buckets::intact(bool restores) const {
   });
 }
 
-std::optional<SlotIndex> Buckets::damaged_slot() const {
+std::optional<SlotIndex> Buckets::damaged_slot(const BucketAnchors& anchors) const {
   for (size_t i = 0; i < size(); ++i) {
-    if (!(*this)[i].slot.intact()) return (*this)[i].index;
+    const SlotAt seen = (*this)[i];
+    if (!seen.slot.intact() || anchors.only_seems_lost(seen, fingerprint_)) return seen.index;
   }
   return std::nullopt;
 }

@@ -17,7 +17,7 @@ class Buckets {
   }
   // If not, a key that seems absent may not be. To a restore, a lost slot holds no key.
   bool intact(bool restores = false) const;
-  std::optional<SlotIndex> damaged_slot() const;
+  std::optional<SlotIndex> damaged_slot(const BucketAnchors& anchors) const;
   // The slots for which the anchors do not vouch.
   std::vector<SlotAt> strays(const BucketAnchors& anchors) const;
   // An unclaimed empty slot in the emptier of the usual buckets, or else in the overflow area.

@@ -107,8 +107,6 @@ void Write::insert() {
 void Write::after_insert_claim() {
   keep_buckets();
   if (!number_.granted()) return lose_claim();
-  if (!search_->buckets.intact(cluster().settings().restores))
-    return damaged(search_->buckets.damaged_slot());
   TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
 }
 

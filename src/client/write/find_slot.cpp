@@ -140,8 +140,7 @@ void Write::search_buckets() {
         search_->buckets.intact())
       return end(kNotLost);
   }
-  search_->buckets.intact(cluster().settings().restores) ? place_absent_key()
-                                                         : damaged(search_->buckets.damaged_slot());
+  search_->buckets.intact(cluster().settings().restores) ? place_absent_key() : read_anchors();
 }
 
 void Write::after_candidate(Identity identity) {
@@ -157,10 +156,7 @@ void Write::after_candidate(Identity identity) {
 
 void Write::place_absent_key() {
   plan(nullptr, {});
-  if (plan_.kind == Plan::Kind::kNothing) {
-    search_->anchors.read(new_round(), home(), route(), hash_);
-    return await_home(State::kAnchors);
-  }
+  if (plan_.kind == Plan::Kind::kNothing) return read_anchors();
   if (!shard().log().take_insert_turn(ticket_)) {
     set_aside(shard(), requests_);
     job().delay = kIndexGrows;
@@ -191,8 +187,15 @@ void Write::place_absent_key() {
   bury_stale_claim();
 }
 
+void Write::read_anchors() {
+  search_->anchors.read(new_round(), home(), route(), hash_);
+  await_home(State::kAnchors);
+}
+
 // The buckets seem to lack the key. With a claim the write goes on to insert it, and without one it ends.
 void Write::check_neighbours() {
+  if (!search_->buckets.intact(cluster().settings().restores))
+    return damaged(search_->buckets.damaged_slot(search_->anchors));
   std::vector<SlotAt> strays = search_->buckets.strays(search_->anchors);
   if (strays.empty()) return after_strays(Fetch::kFound);
   await(State::kStrays, check_strays(shard(), shared_route(), job(), std::move(strays)));

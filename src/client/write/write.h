@@ -164,6 +164,7 @@ class Write final : public Row {
   void search_buckets();
   [[gnu::cold]] void after_candidate(Identity identity);
   void place_absent_key();
+  void read_anchors();
   void check_neighbours();
   void after_strays(Fetch fetch);
   std::optional<Identity> identify_from_read(bool needs_whole_record, Fetched& current);

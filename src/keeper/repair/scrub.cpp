@@ -60,8 +60,15 @@ bool Scrubber::routine_pass_due() {
   return period(owner_.cluster_ms()) > period(last_ms != 0 ? last_ms : joined_at_ms);
 }
 
+// Slots are checked against a checkpoint, so a new request stands for as long as none is complete.
+uint64_t Scrubber::request_to_answer() const {
+  const bool can_check =
+      std::ranges::any_of(owner_.standbys(), &Copy::complete) || TESSERA_MUTANT(scrub_without_a_checkpoint);
+  return can_check ? owner_.view().spec.scrubs_requested : owner_.view().scrubs_done;
+}
+
 void Scrubber::begin_pass(bool with_segments) {
-  const uint64_t requested = owner_.view().spec.scrubs_requested;
+  const uint64_t requested = request_to_answer();
   pass_ = {.answers = requested,
            .requested = requested > owner_.view().scrubs_done,
            .has_segments = with_segments,
@@ -114,14 +121,13 @@ void Scrubber::skip_to(uint64_t bookmark) {
 // home, and only the next count tells whether its key was lost.
 bool Scrubber::awaits_outcome() {
   return is_among_segments() && pass_->requested && pass_->segments.empty() && walk_.current() == nullptr &&
-         (!owner_.damaged_slots().empty() || (pass_->has_damaged_slots && !segments_.counted()));
+         (!owner_.damaged_slots().empty() || !segments_.counted());
 }
 
 bool Scrubber::due() {
   if (!owner_.suspect_slots().empty()) return true;
   const Time now = owner_.env().now();
-  const bool requested =
-      owner_.view().spec.scrubs_requested > (pass_ ? pass_->answers : owner_.view().scrubs_done);
+  const bool requested = request_to_answer() > (pass_ ? pass_->answers : owner_.view().scrubs_done);
   const bool alarmed = alarmed_ && now >= next_alarm_ && !(pass_ && pass_->alarm);
   const bool whole = requested || (!pass_ && owner_.certain() && routine_pass_due());
   if (!whole && !alarmed)
@@ -163,6 +169,7 @@ Task<bool> Scrubber::scrub_more() {
   next_step_ = now + kLeisure;
   percent_ = 100 - (100 * (pass_->segments.size() + 1) / (pass_->total_segments + 1));
   if (IndexWalk walk(owner_, pass_->next_slot); walk.more()) {
+    pass_->answers = std::min(pass_->answers, request_to_answer());
     if (!co_await scrub_slots(walk)) co_return false;
     pass_->next_slot = walk.advance();
     co_return true;
@@ -275,7 +282,6 @@ Task<bool> Scrubber::mend_live_slot(SlotAt& live, Slot saved) {
   if (mended) TESSERA_PROBE("live slot mended in place");
   if (mended) co_return true;
   owner_.damaged_slots().insert(live.index);
-  if (pass_) pass_->has_damaged_slots = true;
   needs_new_home_ = true;
   await_new_home_.emplace(owner_.view().epoch, live.index);
   co_return true;

@@ -43,7 +43,6 @@ class Scrubber {
     bool has_segments = false;  // Otherwise it only answers an alarm, and does not count as a scrub.
     int64_t began_at_ms = 0;
     bool repaired = false;
-    bool has_damaged_slots = false;
     IndexPoint next_slot;
     uint32_t next_log_unit = 0;
     std::vector<uint32_t> segments;
@@ -54,6 +53,7 @@ class Scrubber {
 
   bool routine_pass_due();
   bool awaits_outcome();
+  uint64_t request_to_answer() const;
   void begin_pass(bool with_segments);
   uint64_t bookmark() const;
   void skip_to(uint64_t bookmark);

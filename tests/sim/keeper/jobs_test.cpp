@@ -240,6 +240,25 @@ TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForWideDamageToALiveS
   EXPECT_TRUE(scrub_slots());
 }
 
+// The count may be for damage that something else has found, and status shows lost keys only after it.
+TEST_F(Jobs, AScrubThatWasAskedForEndsOnlyAfterAPendingCount) {
+  View asking = owner.view();
+  ++asking.spec.scrubs_requested;
+  ASSERT_TRUE(cluster.run(owner.commit(asking)));
+  segments.recount();
+  Scrubber scrubber(owner, segments, scratch);
+  scrubber.due();  // This begins the pass.
+  const auto scrub = [&] {
+    while (scrubber.due()) ASSERT_TRUE(cluster.run(scrubber.scrub_more()));
+  };
+
+  scrub();
+  EXPECT_EQ(owner.view().scrubs_done, 0);
+  while (!segments.counted()) ASSERT_TRUE(cluster.run(segments.count_more()));
+  scrub();
+  EXPECT_EQ(owner.view().scrubs_done, 1);
+}
+
 // As an interrupted fold leaves them, the live slots point into the log and the saved ones into stripes.
 TEST_F(Jobs, AScrubAsksTheRecordsOfManySlotsTogether) {
   std::vector<SlotAt> logged;

@@ -82,6 +82,21 @@ void a_put_meets_a_garbled_slot(Stage& stage) {
   stage.expect_value("sword", "");
 }
 
+// It has the length that marks a slot which is lost with its key.
+void requests_meet_a_garbled_slot_that_looks_lost(Stage& stage) {
+  for (const bool writes : {false, true}) {
+    put_and_fold(stage, "sharp");
+    const Copy& home = stage.view().copies.front();
+    const SlotVersion version = stage.image().slots(home)[index_of_sword(stage)].version();
+    const Slot damaged =
+        Slot::of_lost(SlotVersion{version ^ (uint64_t{1} << 40)}, std::nullopt, RecordAddress{4096});
+    overwrite(stage, slot_of_sword(stage, 0), bytes_of(damaged.word() ^ home.mask()));
+    const Request request{.op = writes ? TESSERA_DELETE : TESSERA_GET, .key = "sword"};
+    expect(stage.finish(stage.start(stage.client(), request)).status == TESSERA_OK, "the key is not lost");
+    stage.await_whole();
+  }
+}
+
 void a_fold_meets_a_garbled_slot(Stage& stage) {
   stage.must_reach("keeper asked the record of a stray slot");
   put_and_fold(stage, "blunt");
@@ -122,9 +137,11 @@ void a_garbled_slot_is_all_that_is_left(Stage& stage) {
   expect_the_sword_lost(stage);
 }
 
-void a_scrub_finds_a_slot_wiped_on_both_copies(Stage& stage) {
-  put_and_fold(stage, "sharp");
-  for (const size_t copy : {1, 0}) overwrite(stage, slot_of_sword(stage, copy), std::string(kWordBytes, 'x'));
+void wipe(Stage& stage, size_t copy) {
+  overwrite(stage, slot_of_sword(stage, copy), std::string(kWordBytes, 'x'));
+}
+
+void expect_a_scrub_to_report_the_sword(Stage& stage) {
   stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
   uint64_t lost_keys = 0;
   stage.await_status("the scrub has ended", [&](const ClusterStatus& status) {
@@ -133,6 +150,20 @@ void a_scrub_finds_a_slot_wiped_on_both_copies(Stage& stage) {
   });
   expect(lost_keys == 1, "status counts the key by then");
   expect_the_sword_lost(stage);
+}
+
+void a_scrub_finds_a_slot_wiped_on_both_copies(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  for (const size_t copy : {1, 0}) wipe(stage, copy);
+  expect_a_scrub_to_report_the_sword(stage);
+}
+
+// The index is so large that its copy to the new standby takes longer than a scrub.
+void a_scrub_is_asked_for_while_no_standby_is_complete(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  wipe(stage, 0);
+  stage.standby().kill();
+  expect_a_scrub_to_report_the_sword(stage);
 }
 
 void a_move_meets_a_garbled_slot(Stage& stage) {
@@ -265,6 +296,10 @@ std::vector<Story> slot_stories() {
       {"AGetMeetsAGarbledSlot", a_get_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
       {"ADeleteMeetsAGarbledSlot", a_delete_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
       {"APutMeetsAGarbledSlot", a_put_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
+      {"RequestsMeetAGarbledSlotThatLooksLost",
+       requests_meet_a_garbled_slot_that_looks_lost,
+       kSlow,
+       {"garbled_slot_is_lost"}},
       {"AFoldMeetsAGarbledSlot", a_fold_meets_a_garbled_slot, kSlow, {"fold_ignores_anchors"}},
       {"AReplayMeetsAGarbledSlotThatWasAheadOfTheLog",
        a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log,
@@ -272,6 +307,10 @@ std::vector<Story> slot_stories() {
        {"replay_ignores_anchors"}},
       {"AGarbledSlotIsAllThatIsLeft", a_garbled_slot_is_all_that_is_left, kSlow, {}},
       {"AScrubFindsASlotWipedOnBothCopies", a_scrub_finds_a_slot_wiped_on_both_copies, kSlow, {}},
+      {"AScrubIsAskedForWhileNoStandbyIsComplete",
+       a_scrub_is_asked_for_while_no_standby_is_complete,
+       {.fold_age_ms = 1000, .slots = 1 << 17, .extent_bytes = 64 * kKiB, .region_bytes = 24 * kMiB},
+       {"scrub_without_a_checkpoint"}},
       {"AMoveMeetsAGarbledSlot", a_move_meets_a_garbled_slot, kSlow, {}},
       {"SlotsDriftAwayFromTheirAnchors",
        slots_drift_away_from_their_anchors,
