@@ -21,15 +21,15 @@ Stretch slot_of_sword(Stage& stage, size_t copy) {
   return {copy, stage.image().layout.slot(index_of_sword(stage)), kWordBytes};
 }
 
-// Changes the fingerprint, and perhaps all the rest, so that the slot still passes its check.
+// Changes the fingerprint, and perhaps all the rest, so that the slot still passes for one with a record.
 void garble(Stage& stage, size_t copy, bool lower = false) {
   const Copy& its = stage.view().copies.at(copy);
   const Slot slot = stage.image().slots(its)[index_of_sword(stage)];
   Random random(stage.world.dice.below(~uint64_t{0}));
   const bool all = lower || random.below(2) == 0;
   Slot damaged;
-  while (!damaged.intact() || !damaged.full() || damaged.fingerprint() == slot.fingerprint() ||
-         (lower && damaged.version() > slot.version())) {
+  while (!damaged.intact() || !damaged.full() || damaged.lost() ||
+         damaged.fingerprint() == slot.fingerprint() || (lower && damaged.version() > slot.version())) {
     const Word change = all ? Word{random.next(), random.next()} : Word{0, low_bits(random.next(), 15)};
     damaged = Slot(slot.word() ^ with_byte_check(change));
   }

@@ -57,7 +57,10 @@ Task<> Trader::open() {
 
 Stage::Pending Trader::submit(tessera_request request) {
   request.tag = ++last_tag_;
-  if (store().submit(request) != TESSERA_OK) stage_.world.fail(store().last_error());
+  const tessera_status status = store().submit(request);
+  if (status == TESSERA_BUSY && may_be_busy)
+    return std::make_shared<std::optional<Answer>>(Answer{.status = status});
+  if (status != TESSERA_OK) stage_.world.fail(store().last_error());
   thread().wake();
   return pending_[request.tag] = std::make_shared<std::optional<Answer>>();
 }

@@ -50,6 +50,7 @@ class Trader final : public Process {
   void set_dozing(bool dozing);
 
   std::function<void(const Answer&)> on_answer;
+  bool may_be_busy = false;  // Such a refusal is then an answer, and does not fail the story.
 
  private:
   void build() override;

@@ -27,6 +27,7 @@ class Fair {
     traders.emplace_back(stage,
                          ClientSettings{.silence = 1s, .value_cache_bytes = kMiB, .remembered_keys = 256});
     traders.emplace_back(stage, ClientSettings{.silence = 1s, .remembered_keys = 256});
+    for (Trader& trader : traders) trader.may_be_busy = true;
   }
 
   void trade_until(const std::function<bool()>& done) {
@@ -105,8 +106,8 @@ class Fair {
   static bool judge(const Order& order) {
     const std::optional<Answer>& answer = *order.answer;
     if (!answer) return false;
-    expect(answer->status <= TESSERA_ABSENT || answer->status == TESSERA_UNAVAILABLE ||
-               answer->status == TESSERA_UNKNOWN,
+    expect(answer->status <= TESSERA_ABSENT || answer->status == TESSERA_BUSY ||
+               answer->status == TESSERA_UNAVAILABLE || answer->status == TESSERA_UNKNOWN,
            "a request succeeds, or meets a fault: " + answer->message);
     if (order.kind <= Kind::kFunction) {
       order.triple->applied += answer->status == TESSERA_OK ? 1 : 0;
