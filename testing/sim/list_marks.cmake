@@ -2,7 +2,7 @@
 set(names)
 foreach(source IN LISTS SOURCES)
   file(READ ${source} text)
-  string(REGEX MATCHALL "${MACRO}\\([ \n]*(\"[^\"]+\"|[a-z_]+)" uses "${text}")
+  string(REGEX MATCHALL "${MACRO}\\([ \n]*(\"[^\"]+\"|[a-z0-9_]+)" uses "${text}")
   list(TRANSFORM uses REPLACE "^${MACRO}\\([ \n]*\"?([^\"]+)\"?$" "\\1")
   list(APPEND names ${uses})
 endforeach()
