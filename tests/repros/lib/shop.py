@@ -97,7 +97,12 @@ class Shop(Archived):
 
     def await_orders(self, after: str, count: int = 10) -> None:
         for me, before in [(me, self.confirmed(me)) for me in self.playing()]:
-            until(lambda: self.confirmed(me) >= before + count, 60, f"orders are confirmed after {after}")
+            try:
+                until(lambda: self.confirmed(me) >= before + count, 60, f"orders are confirmed after {after}")
+            except SystemExit:
+                print(f"game {me} had {before} orders, and ends with {self.record(me)[-5:]}")
+                print(self.run("status").stdout.decode(), self.run("archive").stdout.decode())
+                raise
 
     def stop_game(self, me: int) -> None:
         self.games[me].communicate(timeout=60)

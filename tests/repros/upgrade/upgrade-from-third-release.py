@@ -62,9 +62,8 @@ with ByHand(servers=6, code="4+1", shards=2, memory="512MiB") as cluster:
     leave_format_3(cluster, LAST, NEW)
     runs.append(finish_game(start_game(cluster, NEW, game, "verify", KEYS)))
 
-    # So many keys do not fit the first indexes.
-    geometry = cluster.status()["geometry"]
-    cluster.fill("more:", geometry["first_index_slots"] * geometry["shards"], 1)
+    # The first indexes have a slot for each 4 KiB of the servers, so they must grow for so many keys.
+    cluster.fill("more:", 6 * 512 * 1024 // 4, 1)
     must(cluster, "wait", timeout_s=60)
     restart(cluster, cluster.node_at(cluster.home()))
     cluster.wait_whole(60)
