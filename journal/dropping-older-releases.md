@@ -52,3 +52,10 @@ The first stamp of a server stays where it is, because keepers of 0.4.0 write it
 | `285443c9` | All programs but the memory servers and etcd stop, and start as this release. | `upgrade-from-fourth-release` |
 | 0.3 | They go by way of 0.4.0, or through a backup. | `upgrade-from-third-release`, `backup-of-third-release` |
 | 0.1 and 0.2 | They go through a backup. | `upgrade-from-first-release`, `upgrade-from-second-release` |
+
+## The soak
+
+`upgrade-under-faults` and `archive/random-disasters` are made from the stress test's scripts. The first takes its load and its checker from `tessera chaos` of both releases, in place of that test's own recorder. The second follows [the one restore](one-restore.md).
+
+One run of the first took 24 steps with a fault after each, and passed with 802,880 recorded operations and 7,318 synced orders. The longest wait was 1.2 s.
+`old-commands-meet-new-keepers` fails if `285443c9` stands in for the last release, whose status then never calls the cluster whole.

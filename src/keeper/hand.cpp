@@ -82,6 +82,7 @@ class Hand::StandIn final : public ShardOwner, public KeeperHost::Running {
     for (auto& [member, link] : links_) {
       if (link.open()) found.emplace_back(std::shared_ptr<void>(), &link);
     }
+    if (TESSERA_MUTANT(hands_miss_the_headcount)) found.clear();
     return found;
   }
 

@@ -58,7 +58,8 @@ Task<> EtcdWatch::keep_reading() {
     }
     note(read_problem_, entries ? unusable_spec_ : coordinator_.last_error());
     // For the keepers that never knew better. A spec that only a later release can read is not lost.
-    if (!read_problem_ && spec_lost() && mark_ != kDoubted)
+    if (entries && (!unusable_spec_ || TESSERA_MUTANT(later_spec_counts_as_lost)) && spec_lost() &&
+        mark_ != kDoubted)
       co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
     // A keeper that is blind waits to hear whether the others are too.
     const bool waits =

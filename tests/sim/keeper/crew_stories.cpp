@@ -50,12 +50,21 @@ void a_holder_is_lost_while_hands_write(Stage& stage) {
   stage.await_whole();
 }
 
-void hands_answer_a_headcount(Stage& stage) {
-  hire_a_crew(stage, stage.client());
+Task<> look_for_old_programs(Stage& stage, std::optional<bool>& finds_none) {
   Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
   OldPrograms old;
-  expect(stage.run(find_old_programs(admin, old)).status == TESSERA_OK && old.none(),
-         "`tessera upgrade` takes no hand for an old program");
+  const Verdict verdict = co_await find_old_programs(admin, old);
+  finds_none = verdict.status == TESSERA_OK && old.none();
+}
+
+// The writes keep the hands at work, and so connected.
+void hands_answer_a_headcount(Stage& stage) {
+  ClientProcess& client = stage.client();
+  hire_a_crew(stage, client);
+  std::optional<bool> finds_none;
+  stage.spawn(look_for_old_programs(stage, finds_none));
+  for (; !finds_none; stage.world.run_for(100ms)) put_all(stage, client, 5, 'b');
+  expect(*finds_none, "`tessera upgrade` takes no hand for an old program");
 }
 
 void hands_leave_when_the_load_has_passed(Stage& stage) {
@@ -80,7 +89,7 @@ std::vector<Story> crew_stories() {
       {"HandsAnswerAHeadcount",
        hands_answer_a_headcount,
        {.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 512, .level = kLowestServedLevel},
-       {}},
+       {"hands_miss_the_headcount"}},
       {"HandsLeaveWhenTheLoadHasPassed", hands_leave_when_the_load_has_passed, kQuick, {}},
   };
 }

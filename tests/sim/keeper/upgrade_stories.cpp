@@ -258,7 +258,10 @@ std::vector<Story> upgrade_stories() {
        a_cluster_of_level_3_is_left_untouched,
        {.created_at_format_3 = true},
        {"keeper_serves_level_3"}},
-      {"TheSpecGetsALevelThatTheKeeperCannotRead", the_spec_gets_a_level_that_the_keeper_cannot_read, {}, {}},
+      {"TheSpecGetsALevelThatTheKeeperCannotRead",
+       the_spec_gets_a_level_that_the_keeper_cannot_read,
+       {},
+       {"later_spec_counts_as_lost"}},
   };
 }
 
