@@ -42,6 +42,8 @@ class Stage : public Cluster {
   Stage(uint64_t seed, Cast cast);
   // A stage on which the same calls have the same effects.
   Stage twin() const { return {seed_, cast_}; }
+  // One with the same cast and another seed.
+  Stage sibling(uint64_t number) const { return {seed_ + (number << 32), cast_}; }
 
   const View& view() const { return views().at(ShardId{0}); }
   ShardImage image() { return {*this, view()}; }

@@ -1,7 +1,7 @@
 // What status, `ok-to-stop` and `add-server` say while servers or etcd are not as they should be.
 #include "admin/ok_to_stop.h"
 #include "admin/servers.h"
-#include "sim/stories.h"
+#include "sim/races.h"
 
 namespace tessera::sim {
 namespace {
@@ -196,7 +196,7 @@ std::vector<Story> verdict_stories() {
        {.servers = 6, .fold_age_ms = 10},
        {}},
       {"AViewHasTheDeathOfAnUnrecordedBlocksServer",
-       a_view_has_the_loss_of_an_unrecorded_block<false>,
+       raced<a_view_has_the_loss_of_an_unrecorded_block<false>, 5>,
        {.servers = 6, .fold_age_ms = 10},
        {"view_before_table"}},
       {"AnEmptyServerIsToStopWhileABlockIsMissing",

@@ -140,6 +140,15 @@ void an_index_grows_on_an_overloaded_server(Stage& stage) {
   stage.home().machine.link_bytes_per_ms = 0;
 }
 
+// So far beyond what it can take, a queue without a limit outlasts the deadlines of its requests.
+void one_server_is_offered_twice_what_it_can_take(Stage& stage) {
+  Game game(stage);
+  stage.home().machine.link_bytes_per_ms = game.measure_link(40).received / 2;
+  game.play(80, 40);
+  game.finish();
+  expect(game.on_slow.refused > 0, "requests are refused, and those that are accepted succeed");
+}
+
 void one_server_cannot_send_all_its_blocks(Stage& stage) {
   stage.must_reach("late server spared");
   Game game(stage);
@@ -189,6 +198,10 @@ std::vector<Story> backlog_stories() {
        "an accepted request failed"},  // resize-on-an-overloaded-server
       {"OneServerIsOfferedFarMoreThanItCanTakeWhileNoIndexGrows",
        one_server_is_offered_far_more_than_it_can_take,
+       with_no_resize,
+       {}},
+      {"OneServerIsOfferedTwiceWhatItCanTake",
+       one_server_is_offered_twice_what_it_can_take,
        with_no_resize,
        {"queues_grow_freely"}},
       {"OneServerCannotSendAllItsBlocks", one_server_cannot_send_all_its_blocks, cast, {}},

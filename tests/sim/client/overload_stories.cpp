@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "sim/probes.h"
+#include "sim/races.h"
 #include "sim/rehashes.h"
 
 namespace tessera::sim {
@@ -496,7 +497,10 @@ std::vector<Story> overload_stories() {
        inserts_that_have_waited_count_against_the_log,
        cast,
        {"inserts_stay_aside"}},
-      {"ASmallIndexGrowsInOneStep", a_small_index_grows_in_one_step, cast, {"a_step_for_each_table"}},
+      {"ASmallIndexGrowsInOneStep",
+       raced<a_small_index_grows_in_one_step, 3>,
+       cast,
+       {"a_step_for_each_table"}},
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
       {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},

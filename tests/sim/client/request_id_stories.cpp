@@ -287,12 +287,13 @@ int64_t read_counter(Stage& stage, ClientProcess& reader) {
   return sum.value_or(0);
 }
 
-// The last of so many messages is held up until the addition has ended.
-Answer add_too_late(Stage& stage, Trader& adder, int messages) {
+// The last of so many messages is held up until the addition has ended, and then for `longer`.
+Answer add_too_late(Stage& stage, Trader& adder, int messages, Duration longer = {}) {
   const auto pending = adder.submit(addition(50));
   adder.until_messages(messages);
   adder.freeze();
   Answer answer = stage.finish(pending);
+  stage.world.run_for(longer);
   adder.thaw();
   stage.world.run_for(5ms);
   return answer;
@@ -321,10 +322,11 @@ void an_addition_in_doubt_outlasts_its_tag(Stage& stage) {
     adder.call(addition());
     sum = read_counter(stage, reader) + 1;
     const auto messages = static_cast<int>(stage.world.dice.between(1, 6));
-    in_doubt =
-        add_too_late(stage, adder, messages).status == TESSERA_UNKNOWN && read_counter(stage, reader) == sum
-            ? 1
-            : 0;
+    // The addition's write may outlast its answer, and must not learn its fate either.
+    in_doubt = add_too_late(stage, adder, messages, 20ms).status == TESSERA_UNKNOWN &&
+                       read_counter(stage, reader) == sum
+                   ? 1
+                   : 0;
   }
   // These pause, so that the time passes quickly.
   const std::array paused{&adder.machine, &other.machine, &reader.machine, &stage.keeper().machine};
@@ -371,7 +373,7 @@ std::vector<Story> request_id_stories() {
       {"ALateReplayAppliesADelete", a_late_replay_applies_a_delete, {}, {"replay_leaves_ids"}},
       {"ALateReplayIsHidden", a_late_replay_is_hidden, {}},
       {"AHiddenWriteOutlastsItsId", a_hidden_write_outlasts_its_id, {}, {"trust_old_ids"}},
-      {"EverythingStopsAtAnyStep", everything_stops_at_any_step, {}, {"trust_old_ids"}},
+      {"EverythingStopsAtAnyStep", everything_stops_at_any_step, {}, {}},
       {"ALateAttemptMeetsItsDeclinedId",
        a_late_attempt_meets_its_declined_id,
        {},

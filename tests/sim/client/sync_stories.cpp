@@ -84,7 +84,7 @@ void a_sync_follows_an_addition_in_flight(Stage& stage) {
   expect_a_part_on_disk(stage, "jackpot");
 }
 
-template <bool kOtherHomeDiesFirst>
+template <bool kOtherHomeDiesFirst, int kLaterCrashes = 0>
 void a_loss_undoes_the_other_half_of_a_trade(Stage& stage) {
   const std::string sword = key_in(stage, 0, "sword");
   const std::string gold = key_in(stage, 1, "gold");
@@ -110,7 +110,7 @@ void a_loss_undoes_the_other_half_of_a_trade(Stage& stage) {
   stage.give_up_what_is_lost();
   stage.ledger.history.clear();
   // New copies of the other shard must still say that it has had a part in a trade.
-  for (int crashes = kOtherHomeDiesFirst ? 0 : stage.world.dice.pick({0, 2}); crashes > 0; --crashes) {
+  for (int crash = 0; crash < kLaterCrashes; ++crash) {
     copy_of(stage, 1).kill();
     stage.world.run_for(1s);
     stage.await_whole();
@@ -312,7 +312,11 @@ std::vector<Story> sync_stories() {
       {"ALossUndoesTheOtherHalfOfATradeBeforeItsSync",
        a_loss_undoes_the_other_half_of_a_trade<false>,
        kTwoGroups,
-       {"sync_asks_one_shard_for_losses", "failover_drops_guarded"}},
+       {"sync_asks_one_shard_for_losses"}},
+      {"ALossUndoesHalfOfATradeWhoseOtherCopiesAreThenReplaced",
+       a_loss_undoes_the_other_half_of_a_trade<false, 2>,
+       kTwoGroups,
+       {"failover_drops_guarded"}},
       {"ALossUndoesHalfOfATradeWhoseOtherHomeHasDied",
        a_loss_undoes_the_other_half_of_a_trade<true>,
        kTwoGroups,
@@ -320,7 +324,7 @@ std::vector<Story> sync_stories() {
       {"ASyncOutlivesEveryWitnessOfAnUnarchivedTrade",
        every_witness_of_an_unarchived_trade_is_replaced,
        folds_quickly,
-       {"failover_drops_guarded"}},
+       {}},
       {"ASyncMeetsALossThatAnOldEtcdHasForgotten",
        an_old_etcd_has_forgotten_a_loss<false>,
        {},

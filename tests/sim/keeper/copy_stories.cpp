@@ -12,6 +12,13 @@ class Player {
   explicit Player(Stage& stage)
       : keys{key_in(stage, 0, "coins"), key_in(stage, 1, "coins")}, stage_(stage), trader_(stage) {
     start_archiving(stage);
+    // Until then the trader is rightly told that its keys are not archived.
+    stage.await("the homes have the new spec", [&] {
+      return std::ranges::all_of(stage.views(), [&](const auto& each) {
+        const View& view = each.second;
+        return ShardImage(stage, view).published(view.copies.front()).spec.archiving == view.spec.archiving;
+      });
+    });
     for (const std::string& key : keys) sync(key);
   }
 
@@ -26,7 +33,8 @@ class Player {
   void sync(const std::string& key) {
     tessera_request request = step(TESSERA_SYNC, key);
     request.timeout_ms = 30'000;
-    expect(trader_.call(request).status == TESSERA_OK, "a sync succeeds");
+    const Answer answer = trader_.call(request);
+    expect(answer.status == TESSERA_OK, "a sync succeeds: " + answer.message);
   }
 
   // In whichever order the disks are named.

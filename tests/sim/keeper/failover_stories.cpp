@@ -438,7 +438,12 @@ void a_half_freed_chunk_has_a_frame_that_was_never_published(Stage& stage) {
   }
   stage.home().kill();
   smith.kill();
-  stage.until_failover();
+  // Others will write there, and whether they come before the next fold is chance.
+  stage.until_probe("replayed");
+  expect(
+      std::ranges::none_of(image.slots(heir), [](Slot slot) { return slot.full() && slot.length() > 500; }),
+      "no slot points into the free units");
+  stage.await("the failover has ended", [&] { return stage.view().active; });
   stage.put_some(60, 100);
   stage.until_folded();
   expect(stage.get(stage.client(), "sword").status == TESSERA_OK, "the key is not lost");

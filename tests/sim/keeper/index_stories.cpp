@@ -219,10 +219,20 @@ void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
   stage.put(smith, "sword", "sharp");
   smith.leave();
   stage.until_folded();
+  const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
+  const uint64_t index = std::ranges::find_if(slots, &Slot::full) - slots.begin();
   lose_the_first_key(stage);
+  // The slot might have held any of these, and they go to different tables.
+  std::vector<std::string> doubtful{"sword"};
+  for (int number = 0; doubtful.size() < 12; ++number) {
+    const auto starts = stage.image().layout.buckets(KeyHash(key(number), stage.view().geometry().hash_seed));
+    if (std::ranges::count(starts, index - (index % kBucketSlots)) != 0) doubtful.push_back(key(number));
+  }
   rehash(stage);
-  expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status == TESSERA_LOST,
-         "it is not called absent");
+  ClientProcess& reader = stage.client();
+  for (const std::string& each : doubtful)
+    expect(stage.finish(stage.start(reader, {.key = each})).status == TESSERA_LOST,
+           "it is not called absent");
   stage.check_history();
   stage.give_up_what_is_lost();
   stage.ledger.history.clear();
@@ -343,12 +353,23 @@ void the_index_fills_to_its_last_slots(Stage& stage) {
   ClientProcess& writer = stage.client();
   stage.keeper().kill();
   std::vector<std::string> stored;
-  for (uint64_t number = 0; number < stage.view().slots() + 8; ++number) {
+  const auto has_a_free_slot = [&](const std::string& name) {
+    const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
+    return std::ranges::any_of(
+        stage.image().layout.buckets(KeyHash(name, stage.view().geometry().hash_seed)), [&](SlotIndex start) {
+          return !std::ranges::all_of(std::span(slots).subspan(start, kBucketSlots), &Slot::full);
+        });
+  };
+  for (uint64_t number = 0; number < stage.view().slots() + 64; ++number) {
     Request put = putting(fmt::format("k{}", number), "v");
-    put.timeout = 20ms;
-    if (stage.finish(stage.start(writer, put)).status == TESSERA_OK) stored.push_back(put.key);
+    put.timeout = 5ms;
+    if (stage.finish(stage.start(writer, put)).status == TESSERA_OK) {
+      stored.push_back(put.key);
+    } else {
+      expect(!has_a_free_slot(put.key), "a key is refused only if all its buckets are full");
+    }
   }
-  expect(stored.size() > stage.view().slots() * 9 / 10, "nearly every slot takes a key");
+  expect(stored.size() > stage.view().slots() * 92 / 100, "nearly every slot takes a key");
   ClientProcess& reader = stage.client();
   for (const std::string& key : stored)
     expect(stage.get(reader, key).value == "v", "a new client finds " + key);

@@ -238,12 +238,16 @@ void lost_keys_await_a_restore_while_others_are_added(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+// Each scan stops at another page, so that some stand between the lost slot of a key and its new one.
 void a_scan_is_held_up_across_a_loss_and_a_restore(Stage& stage) {
   const auto holders = store_items(stage);
-  ClientProcess& scanner = stage.client();
-  const auto scan = stage.start(scanner, {.op = TESSERA_SCAN, .page_keys = 1, .timeout = 300s});
-  for (int sends = 0; sends < kItems / 2; ++sends) stage.until_sends(scanner, stage.home());
-  scanner.machine.pause();
+  std::vector<std::pair<ClientProcess*, Stage::Pending>> scans;
+  for (int pages = 5; pages <= kItems; pages += 5) {
+    ClientProcess& scanner = stage.client();
+    scans.emplace_back(&scanner, stage.start(scanner, {.op = TESSERA_SCAN, .page_keys = 1, .timeout = 300s}));
+    for (int sends = 0; sends < pages; ++sends) stage.until_sends(scanner, stage.home());
+    scanner.machine.pause();
+  }
   lose_two(holders);
   const std::set<int> lost = await_lost_items(stage);
   const uint64_t number = stage.accept_loss({});
@@ -252,9 +256,11 @@ void a_scan_is_held_up_across_a_loss_and_a_restore(Stage& stage) {
   for (const int each : lost) stage.put(restorer, item(each), "restored");
   stage.edit([&](Spec& spec) { spec.losses_settled = number; });
   stage.await("the loss is settled", [&] { return stage.view().losses_settled == number; });
-  scanner.machine.resume();
-  expect(stage.finish(scan).status == TESSERA_OK,
-         "the scan ends, and the history's check sees what it listed");
+  for (const auto& [scanner, scan] : scans) {
+    scanner->machine.resume();
+    expect(stage.finish(scan).status == TESSERA_OK,
+           "the scan ends, and the history's check sees what it listed");
+  }
 }
 
 void the_word_that_there_is_no_backup_lapses(Stage& stage) {

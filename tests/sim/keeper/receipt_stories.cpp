@@ -274,7 +274,7 @@ std::vector<Story> receipt_stories() {
       {"ABystanderGoesBackIntoTheLastFold",
        a_bystander_goes_back_into_the_last_fold,
        {.servers = 3, .fold_age_ms = 10},
-       {"no_receipts"}},
+       {}},
       {"AHomeGoesBackIntoTheLastFoldBesideASilentStandby",
        a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
        kRoomy,

@@ -2,6 +2,7 @@
 #include "admin/split.h"
 #include "keeper/space/placement.h"
 #include "sim/filling.h"
+#include "sim/races.h"
 
 namespace tessera::sim {
 namespace {
@@ -156,8 +157,10 @@ void a_home_is_to_be_a_standby_and_has_no_room_for_a_second_copy(Stage& stage) {
     expect(index_can_lose(view, [](uint32_t) { return true; }) >= 1, "the move costs no protection");
   };
   expect(stage.world.run_until([&] { return stage.count_homes() == 2; }, 20s), "the home moves all the same");
+  const ShardId stays{&stage.home() == &full ? 0U : 1U};
+  const ShardId moved{1 - stays};
   stage.await("it has become the standby", [&] {
-    return stage.copy_servers(ShardId{1}) == std::vector{stage.standby().role.address, full.role.address};
+    return stage.copy_servers(moved) == std::vector{stage.copy_servers(stays).at(1), full.role.address};
   });
   stage.await_whole();
 }
@@ -180,7 +183,9 @@ void small_keys_flood_a_nearly_full_shard(Stage& stage) {
   stage.world.run_for(300ms);
   stage.keeper().machine.resume();
   for (const auto& put : flood) stage.finish(put);
-  stage.until_folded();
+  expect(
+      stage.world.run_until([&] { return stage.image().logged(stage.view().copies.front()).empty(); }, 60s),
+      "the log is folded");
 
   const uint64_t cleaned_before = stage.run(stage.inspect()).total.cleaned_bytes;
   for (uint64_t key = 0; key < large; key += 4) stage.remove(client, item(key));
@@ -355,10 +360,11 @@ void unequal_shards_fill_a_group(Stage& stage) {
   }
   if (!kIndexGrowsFirst) grow_the_index();
   stage.world.run_for(10s);
-  expect(stage.await_whole().can_lose == 1, "the group can lose a server");
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(status.whole && status.can_lose == 1, "the group can lose a server");
   ServerProcess& lost = stage.home();
   lost.kill();
-  expect(stage.get(client, "0{@0}").value == "x", "it serves again");
+  expect(stage.finish(stage.start(client, {.key = "0{@0}"})).value == "x", "it serves again");
   stage.world.run_for(20s);
   expect(!stage.run(stage.inspect()).find(lost.role.address)->holds_data, "every block is rebuilt");
 }
@@ -477,7 +483,7 @@ std::vector<Story> room_stories() {
        {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 2184, .max_segments = 1024},
        {}},
       {"OnlyTheRoomForAMoveIsLeft",
-       only_the_room_for_a_move_is_left,
+       raced<only_the_room_for_a_move_is_left, 6>,
        {.servers = 3, .fold_age_ms = 200},
        {"fold_waits_for_room"}},
       {"GroupsHaveUnequalSharesOfTheShards",

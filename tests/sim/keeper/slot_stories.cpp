@@ -39,9 +39,11 @@ void garble(Stage& stage, size_t copy, bool lower = false) {
 // As if every slot had been written millions of times since the last scrub.
 void leave_the_anchors_behind(Stage& stage) {
   const CopyLayout layout = stage.image().layout;
-  const std::string zeros(layout.slots() * sizeof(Anchor), 0);
-  for (size_t copy = 0; copy < stage.view().copies.size(); ++copy)
-    overwrite(stage, {copy, layout.anchor(SlotIndex{0}), zeros.size()}, zeros);
+  const size_t numbers = stage.image().slots(stage.view().copies.front()).size();
+  for (SlotIndex index{}; index < numbers; ++index) {
+    for (size_t copy = 0; copy < stage.view().copies.size() && layout.index().holds(index); ++copy)
+      overwrite(stage, {copy, layout.anchor(index), sizeof(Anchor)}, bytes_of(Anchor()));
+  }
 }
 
 void scrub(Stage& stage) {
@@ -163,6 +165,10 @@ void a_scrub_is_asked_for_while_no_standby_is_complete(Stage& stage) {
   put_and_fold(stage, "sharp");
   wipe(stage, 0);
   stage.standby().kill();
+  // The keeper then learns of the death and of the request at once, and not only at its next look at etcd.
+  Machine& keeper = stage.keeper().machine;
+  keeper.pause();
+  stage.world.after(300ms, [&keeper] { keeper.resume(); });
   expect_a_scrub_to_report_the_sword(stage);
 }
 
@@ -189,9 +195,16 @@ void slots_drift_away_from_their_anchors(Stage& stage) {
   stage.world.run_for(2s);
   leave_the_anchors_behind(stage);
   for (int i = 1; i < 8; ++i) stage.remove(client, key(i));
-  stage.expect_value("sword", "");
-  expect(stage.remove(client, "sword").status == TESSERA_ABSENT, "a delete finds nothing");
-  stage.put(client, "sword", "sharp");
+  // It has the buckets of a key that stays, so a search for it meets that one's slot.
+  const auto buckets_of = [&](const std::string& name) {
+    return stage.image().layout.buckets(KeyHash(name, stage.view().geometry().hash_seed));
+  };
+  std::string sword = "sword";
+  for (int number = 0; buckets_of(sword) != buckets_of(key(8)); ++number)
+    sword = fmt::format("sword{}", number);
+  stage.expect_value(sword, "");
+  expect(stage.remove(client, sword).status == TESSERA_ABSENT, "a delete finds nothing");
+  stage.put(client, sword, "sharp");
   stage.world.run_for(3s);
   leave_the_anchors_behind(stage);
   stage.home().kill();

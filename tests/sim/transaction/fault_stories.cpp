@@ -1,4 +1,5 @@
 // Transactions whose writes are in doubt or are repeated, and whose keys are lost.
+#include "sim/races.h"
 #include "sim/transaction/market.h"
 
 namespace tessera::sim {
@@ -64,7 +65,7 @@ void a_decision_is_collected_before_its_owner_hears_of_it(Stage& stage) {
 }
 
 // Its function changes nothing, if the key is still "old".
-Stage::Pending refuse_by_reading(Trader& trader, Bytes key) {
+Stage::Pending refuse_by_reading(Trader& trader, Bytes key, Bytes /*taken*/) {
   const auto function = [](void* /*context*/, tessera_item* const* items, size_t /*count*/) {
     return Bytes(items[0]->value.data, items[0]->value.size) == "old" ? TESSERA_KEEP : TESSERA_WRITE;
   };
@@ -72,30 +73,43 @@ Stage::Pending refuse_by_reading(Trader& trader, Bytes key) {
 }
 
 // Its first step is refused before the second has looked at the key.
-Stage::Pending refuse_by_another_key(Trader& trader, Bytes key) {
-  return trader.submit({refused_put(trader.machine.name), step(TESSERA_PUT, key, "never")}, kHasty);
+Stage::Pending refuse_by_another_key(Trader& trader, Bytes key, Bytes taken) {
+  return trader.submit({refused_put(taken), step(TESSERA_PUT, key, "never")}, kHasty);
 }
 
+using Refuse = Stage::Pending (*)(Trader&, Bytes key, Bytes taken);
+
 // The commit is in the standby's log, for a failover to find.
-template <Stage::Pending (*kRefuse)(Trader&, Bytes)>
-void a_refusal_follows_an_unknown_commit(Stage& stage) {
+void refuse_after_an_unknown_commit(Stage& stage, Refuse refuse, uint32_t shard_of_taken, bool heals) {
   Trader owner(stage, {.silence = 1s});
+  const std::string taken = key_in(stage, shard_of_taken, "taken");
+  owner.call(step(TESSERA_PUT, taken, "here"));
   const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
   const auto answer = owner.submit(owner.prepare({keys[0], keys[1]}), kHasty);
   stage.await("the other key has an intent", [&] { return has_guard(stage, 1); });
   stage.hold(stage.standby(), owner);
   expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the story's commit ends as unknown");
-  const bool heals = stage.world.dice.one_in(2);
   if (heals) {
     stage.world.run_for(1s);
     stage.release(stage.standby(), owner);
   }
-  const bool refused = stage.finish(kRefuse(owner, keys[1])).status == TESSERA_CONFLICT;
+  const bool refused = stage.finish(refuse(owner, keys[1], taken)).status == TESSERA_CONFLICT;
   owner.kill();
   stage.home().kill();
   stage.until_failover();
   expect(!refused || Trader(stage).get(keys[1]) == "old", "the commit does not run after the refusal");
   expect(refused == heals, "the next transaction waits only while the doubt lasts");
+}
+
+template <Refuse kRefuse>
+void a_refusal_follows_an_unknown_commit(Stage& first) {
+  for (const uint32_t shard : {0, 1}) {
+    for (const bool heals : {false, true}) {
+      Stage stage = first.twin();
+      refuse_after_an_unknown_commit(stage, kRefuse, shard, heals);
+      stage.check();
+    }
+  }
 }
 
 // The write, or a finish that it needs, is logged and never published.
@@ -120,7 +134,7 @@ void a_transaction_refuses_after_an_unknown_put(Stage& stage) {
   Trader owner(stage, {.silence = 1s});
   owner.prepare();
   abandon(stage, owner, "other");
-  expect(stage.finish(refuse_by_reading(owner, "other")).status == TESSERA_CONFLICT,
+  expect(stage.finish(refuse_by_reading(owner, "other", {})).status == TESSERA_CONFLICT,
          "the function finds the old value");
   stage.home().kill();
   stage.until_failover();
@@ -131,7 +145,7 @@ void a_transaction_refuses_while_an_unknown_put_awaits_a_reply(Stage& stage) {
   Trader owner(stage);
   owner.prepare();
   put_while_the_standby_stalls(stage, owner, "other");
-  const auto answer = refuse_by_reading(owner, "other");
+  const auto answer = refuse_by_reading(owner, "other", {});
   stage.world.run_for(100ms);
   stage.release(stage.standby(), owner);
   const bool refused = stage.finish(answer).status == TESSERA_CONFLICT;
@@ -308,15 +322,19 @@ void a_counter_is_erased_after_an_unknown_addition(Stage& stage) {
   expect(eraser.call(sum).value == "1", "no addition is counted twice");
 }
 
+// The addition may still land ahead of the erase, unless a rival has changed its part meanwhile.
+template <bool kRivalErasesFirst>
 void a_client_erases_its_own_unknown_addition(Stage& stage) {
   Trader adder(stage, {.silence = 1s});
   tessera_request add = step(TESSERA_COUNTER_ADD, "kills");
   add.delta = 1000;
+  if (kRivalErasesFirst) adder.call(add);
   add.timeout_ms = 300;
   const auto answer = adder.submit(add);
   stage.until_probe("logged");
   adder.freeze();
   expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the story's addition ends as unknown");
+  if (kRivalErasesFirst) Trader(stage).call(step(TESSERA_COUNTER_DELETE, "kills"));
   stage.world.run_for(2s);
   adder.thaw();
   expect(adder.call(step(TESSERA_COUNTER_DELETE, "kills")).status == TESSERA_OK, "the counter is erased");
@@ -371,6 +389,7 @@ void an_anchor_is_given_up_after_each_message(Stage& stage) {
   expect(lost_keys().empty(), "no key stays lost");
 }
 
+template <bool kInBatch>
 void a_read_follows_an_unknown_commit(Stage& stage) {
   Trader owner(stage, {.silence = 1s});
   const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
@@ -378,19 +397,22 @@ void a_read_follows_an_unknown_commit(Stage& stage) {
   stage.await("the other key has an intent", [&] { return has_guard(stage, 1); });
   stage.hold(stage.standby(), owner);
   expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the story's commit ends as unknown");
-  tessera_request get = step(TESSERA_GET, keys[stage.world.dice.below(2)]);
-  get.timeout_ms = 300;
-  const Answer early = stage.world.dice.one_in(2) ? owner.call(get) : owner.call(Steps{get}, kHasty);
+  const size_t first = stage.world.dice.below(2);
+  for (const size_t key : {first, 1 - first}) {
+    tessera_request get = step(TESSERA_GET, keys[key]);
+    get.timeout_ms = 300;
+    const Answer early = kInBatch ? owner.call(Steps{get}, kHasty) : owner.call(get);
+    expect(early.status == TESSERA_UNAVAILABLE, "no read shows what the commit may yet replace");
+  }
   stage.release(stage.standby(), owner);
   expect(owner.get(keys[1]) == "new", "a get waits for the commit");
-  expect(early.status == TESSERA_UNAVAILABLE, "no read shows what the commit may yet replace");
 }
 
 void a_batch_is_refused_after_an_unknown_put(Stage& stage) {
   Trader owner(stage, {.silence = 1s});
   owner.prepare();
   abandon(stage, owner, "other");
-  expect(stage.finish(refuse_by_another_key(owner, "other")).status == TESSERA_CONFLICT,
+  expect(stage.finish(refuse_by_another_key(owner, "other", owner.machine.name)).status == TESSERA_CONFLICT,
          "the batch is refused");
   stage.home().kill();
   stage.until_failover();
@@ -541,8 +563,9 @@ std::vector<Story> transaction_fault_stories() {
        a_counter_is_erased_after_an_unknown_addition,
        {},
        {"erase_drops_tags"}},
-      {"AClientErasesItsOwnUnknownAddition",
-       a_client_erases_its_own_unknown_addition,
+      {"AClientErasesItsOwnUnknownAddition", a_client_erases_its_own_unknown_addition<false>, {}, {}},
+      {"AClientErasesAnAdditionThatNeverLands",
+       a_client_erases_its_own_unknown_addition<true>,
        {},
        {"erase_spares_tally"}},
       {"AFrozenTradeOutlastsItsId", a_frozen_trade_outlasts_its_id, {}, {"each_write_is_young"}},
@@ -551,7 +574,11 @@ std::vector<Story> transaction_fault_stories() {
        {.servers = 10, .slots = 256, .log_bytes = 64 * kKiB, .groups = 2, .shards = 2},
        {"lost_anchor_is_abort", "intent_ignores_losses"}},
       {"AReadFollowsAnUnknownCommit",
-       a_read_follows_an_unknown_commit,
+       raced<a_read_follows_an_unknown_commit<false>, 3>,
+       kTwoGroups,
+       {"get_overtakes_unknown"}},
+      {"ASnapshotFollowsAnUnknownCommit",
+       raced<a_read_follows_an_unknown_commit<true>, 3>,
        kTwoGroups,
        {"get_overtakes_unknown"}},
       {"ABatchIsRefusedAfterAnUnknownPut",
@@ -567,7 +594,7 @@ std::vector<Story> transaction_fault_stories() {
        {.slots = 1024, .region_bytes = 256 * kKiB}},
       {"AnEraseFailsBesideAnAddition", an_erase_fails_beside_an_addition, {}, {"erase_drops_live_additions"}},
       {"GetsMeetACheckingTradeWithNoKeeper",
-       gets_meet_a_checking_trade_with_no_keeper<true>,
+       raced<gets_meet_a_checking_trade_with_no_keeper<true>, 3>,
        kLongLog,
        {"commit_after_its_time", "get_passes_a_claimed_commit"}},
       {"GetsMeetAStoppedCommitWithNoKeeper",

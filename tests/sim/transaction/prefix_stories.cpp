@@ -120,13 +120,17 @@ void an_anchors_prefix_goes_before_its_trade_is_finished(Stage& stage) {
 void a_trader_has_not_heard_of_the_prefixes(Stage& stage) {
   begin_with(stage, {"gold:", "order:"});
   Trader reader(stage);
-  Trader trader(stage);
   const std::string order = key_in(stage, 0, "order:");
   const std::string purse = key_in(stage, 1, "gold:");
-  const Steps steps = trader.prepare({order, purse});
-  choose_and_wait(stage, {"gold:"});
-  sync(reader, purse);
-  expect(trader.call(steps).status == TESSERA_INVALID, "the trade goes by the new prefixes");
+  // The intent tells of the new view, which comes in time unless the trader asks a server that it must dial.
+  for (int race = 0; race < 8; ++race) {
+    Trader trader(stage);
+    const Steps steps = trader.prepare({order, purse});
+    choose_and_wait(stage, {"gold:"});
+    sync(reader, purse);
+    expect(trader.call(steps).status == TESSERA_INVALID, "the trade goes by the new prefixes");
+    choose_and_wait(stage, {"gold:", "order:"});
+  }
 }
 
 void one_keeper_hears_of_a_prefix_late(Stage& stage) {
@@ -228,15 +232,19 @@ void a_fair_outlasts_power_cuts(Stage& stage) {
   sync(clerk);
   const Fair fair(stage);
   std::vector<std::string> synced;
-  for (uint32_t round = 0; round < 8; ++round) {
+  for (uint32_t round = 0; round < 20; ++round) {
     if (round == 2) choose(stage, {"gold:", "order:"});
     if (round == 5) choose(stage, {"gold:"});
     // The keeper's passes over one shard stand still.
     stage.hold(stage.keeper(), copy_of(stage, round % 2));
     for (int cuts = 0; cuts < 8; ++cuts) {
       if (cuts == 4) stage.release(stage.keeper(), copy_of(stage, round % 2));
-      stage.world.run_for(stage.world.dice.any_scale(1ms, 15ms));
-      Fair::judge(stage.world.dice.among(stage.archivers).after_power_cut(stage.view()), synced);
+      const Duration span = stage.world.dice.any_scale(1ms, 15ms);
+      for (int part = 0; part < 2; ++part) {
+        stage.world.run_for(span / 2);
+        for (ArchiverProcess& archiver : stage.archivers)
+          Fair::judge(archiver.after_power_cut(stage.view()), synced);
+      }
     }
     synced = fair.receipts();
     sync(clerk);

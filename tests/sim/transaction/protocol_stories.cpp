@@ -1,4 +1,5 @@
 // Owners that die or freeze at each step, and what others make of the intents and decisions that they leave.
+#include "sim/races.h"
 #include "sim/transaction/market.h"
 
 namespace tessera::sim {
@@ -430,7 +431,7 @@ void a_rival_expires_one_of_two_keys_first(Stage& stage) {
   bidder.on_answer = [&](const Answer&) { bidder.submit(bid); };
   bidder.submit(bid);
   Steps pair{step(TESSERA_PUT, "offer", "a"), step(TESSERA_PUT, "escrow", "b")};
-  for (int round = 0; round < 50; ++round) {
+  for (int round = 0; round < 500; ++round) {
     const int64_t end_ms = game.store().latest_time_ms() + 10;
     for (tessera_request& put : pair) {
       put.expiry = TESSERA_EXPIRY_AT;
@@ -474,8 +475,9 @@ void a_cooldown_is_created_after_a_long_wait(Stage& stage) {
   Trader rival(stage);
   Trader game(stage);
   const std::string gold = key_in(stage, 1, "gold");
-  for (const int form : {0, 1, 2}) {
-    const std::string key = key_in(stage, 0, fmt::format("cooldown{}.", form));
+  for (int round = 0; round < 6; ++round) {
+    const int form = round % 3;
+    const std::string key = key_in(stage, 0, fmt::format("cooldown{}.", round));
     tessera_request create = with(TESSERA_IF_ABSENT, step(TESSERA_PUT, key, "taken"));
     create.expiry = TESSERA_EXPIRY_AFTER;
     create.expiry_ms = 300;
@@ -483,7 +485,7 @@ void a_cooldown_is_created_after_a_long_wait(Stage& stage) {
     stage.hold(game, stage.home());
     const auto claim =
         form == 0 ? game.submit(create) : game.submit(form == 1 ? Steps{create, pay} : Steps{pay, create});
-    stage.world.run_for(stage.world.dice.pick<Duration>({60ms, 500ms}));
+    stage.world.run_for(round < 3 ? 60ms : 500ms);
     stage.release(game, stage.home());
     expect(stage.finish(claim).status == TESSERA_OK, "the first claim wins");
     stage.world.run_for(270ms);
@@ -573,7 +575,7 @@ std::vector<Story> transaction_stories() {
       {"TradesFillACluster", trades_fill_a_cluster, {.fold_age_ms = 200, .max_segments = 16}},
       {"ACommitGivesTwoKeysOneLife", a_commit_gives_two_keys_one_life, kLongLog, {"life_from_each_write"}},
       {"AKeeperIsReplacedAfterAnOwnerHasDied",
-       a_keeper_is_replaced_after_an_owner_has_died,
+       raced<a_keeper_is_replaced_after_an_owner_has_died, 3>,
        kLongLog,
        {"keeper_forgets_intents"}},
       {"ARivalExpiresOneOfTwoKeysFirst",

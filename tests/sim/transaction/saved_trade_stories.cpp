@@ -58,10 +58,12 @@ void a_power_cut_splits_no_trade(Stage& stage) {
   const auto cut_the_power = [&] {
     for (int cuts = 0; cuts < 4; ++cuts) {
       stage.world.run_for(stage.world.dice.any_scale(1ms, 15ms));
-      rivals.judge(stage.world.dice.among(stage.archivers).after_power_cut(stage.view()), synced);
+      for (ArchiverProcess& archiver : stage.archivers)
+        rivals.judge(archiver.after_power_cut(stage.view()), synced);
     }
   };
-  for (uint32_t round = 0; round < 6; ++round) {
+  constexpr int kRounds = 16;
+  for (uint32_t round = 0; round < kRounds; ++round) {
     stall_passes(stage, round % 2, cut_the_power);
     const int64_t before = rivals.committed;
     const Duration asked = stage.world.now();
@@ -74,8 +76,8 @@ void a_power_cut_splits_no_trade(Stage& stage) {
       rivals.judge(archiver.after_power_cut(stage.view()), synced);
     waited += round > 0 ? stage.world.now() - asked : 0ms;
   }
-  expect(waited < 5 * 25ms, "a sync takes less than 25 ms on average, even just after a stall");
-  expect(synced > 20, "trades do not wait for the disks");
+  expect(waited < (kRounds - 1) * 25ms, "a sync takes less than 25 ms on average, even just after a stall");
+  expect(synced > 4 * kRounds, "trades do not wait for the disks");
 }
 
 void a_backup_splits_no_trade(Stage& stage) {

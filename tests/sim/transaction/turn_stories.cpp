@@ -53,9 +53,13 @@ template <bool kRivalIsNew>
 void a_waiter_dies_with_words_on_several_shards(Stage& stage) {
   stage.must_reach("dead waiter cleared");
   Trader rival(stage);
+  std::array<std::string, 5> keys{"a", "b", "c", "d", "e"};
   Steps steps;
-  for (const char* key : {"a", "b", "c", "d", "e"}) steps.push_back(step(TESSERA_PUT, key, "new"));
-  for (int head_start = 1; head_start <= 24; head_start += 2) {
+  for (std::string& key : keys) {
+    key = key_in(stage, steps.size() % 4, key);
+    steps.push_back(step(TESSERA_PUT, key, "new"));
+  }
+  for (int head_start = 1; head_start <= 24; ++head_start) {
     if (kRivalIsNew) {
       rival.kill();
       rival.reopen();
@@ -245,7 +249,7 @@ void a_crowd_takes_snapshots_of_busy_keys(Stage& stage) {
   for (const Bytes key : keys) writer.submit(step(TESSERA_INCREMENT, key));
   reader.machine.link_delay = 1ms;
   std::vector<std::pair<int, Stage::Pending>> snapshots;
-  while (snapshots.size() < (kNeverRests ? 200 : 600)) {
+  while (snapshots.size() < (kNeverRests ? 200 : 1500)) {
     snapshots.emplace_back(raises, reader.submit(board, {.timeout_ms = 1000}));
     if (!kNeverRests && stage.world.dice.one_in(2)) raise();
     stage.world.run_for(1ms);
