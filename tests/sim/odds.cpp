@@ -8,9 +8,18 @@
 #include <regex>
 #include <thread>
 
-#include "sim/campaign.h"
-
 namespace tessera::sim {
+
+Findings play_apart(const Story& story, Campaign campaign) {
+  campaign.most_failures = UINT32_MAX;
+  campaign.play = [&](uint64_t seed) {
+    Stage stage(seed, story.cast);
+    story.play(stage);
+    stage.check();
+  };
+  return run_campaign(campaign);
+}
+
 namespace {
 
 struct Survey {
@@ -18,20 +27,19 @@ struct Survey {
   uint64_t seeds = 100;
   uint32_t jobs = std::thread::hardware_concurrency();
   std::string only;
+  bool lists_failures = false;
 
   bool wants(std::string_view name) const { return std::regex_search(std::string(name), std::regex(only)); }
 
   Findings play(const Story& story, std::string_view mutant = "") const {
-    return run_campaign({.first_seed = first_seed,
-                         .last_seed = first_seed + seeds - 1,
-                         .mutant = std::string(mutant),
-                         .jobs = jobs,
-                         .most_failures = UINT32_MAX,
-                         .play = [&](uint64_t seed) {
-                           Stage stage(seed, story.cast);
-                           story.play(stage);
-                           stage.check();
-                         }});
+    const auto list = [&](const FailedSeed& failure) {
+      if (lists_failures) fmt::print("seed {}: {}\n", failure.seed, failure.why);
+    };
+    return play_apart(story, {.first_seed = first_seed,
+                              .last_seed = first_seed + seeds - 1,
+                              .mutant = std::string(mutant),
+                              .jobs = jobs,
+                              .on_failure = list});
   }
 
   void print(uint64_t count, const std::string& what) const {
@@ -44,7 +52,9 @@ std::string example(const FailedSeed& failure) {
   return fmt::format("; seed {}: {:.150}", failure.seed, failure.why.substr(0, failure.why.find('\n')));
 }
 
-void measure_stories(const Survey& survey) {
+// Returns whether every seed passed.
+bool measure_stories(const Survey& survey) {
+  bool passed = true;
   std::map<std::string_view, std::pair<uint64_t, std::string>> surest;
   for (const Story& story : stories()) {
     if (!survey.wants(story.name)) continue;
@@ -56,6 +66,7 @@ void measure_stories(const Survey& survey) {
       };
       survey.print(std::erase_if(failures, is_known), story.name + " shows its open bug");
     }
+    passed = passed && failures.empty();
     survey.print(survey.seeds - failures.size(),
                  story.name + " passes" + (failures.empty() ? "" : example(failures.front())));
     for (size_t probe = 0; probe < probe_names().size(); ++probe) {
@@ -67,6 +78,7 @@ void measure_stories(const Survey& survey) {
     if (best.first > 0) survey.print(best.first, fmt::format("{} reaches {:?}", best.second, probe));
     if (best.first == 0 && survey.only.empty()) survey.print(0, fmt::format("no story reaches {:?}", probe));
   }
+  return passed;
 }
 
 void measure_mutants(const Survey& survey) {
@@ -76,8 +88,7 @@ void measure_mutants(const Survey& survey) {
       hunted.erase(mutant);
       if (!survey.wants(story.name) && !survey.wants(mutant)) continue;
       std::vector<FailedSeed> others = survey.play(story, mutant).failures;
-      const size_t caught =
-          std::erase_if(others, [](const FailedSeed& each) { return each.harm != Harm::kUnproven; });
+      const size_t caught = std::erase_if(others, is_unsafe);
       survey.print(caught, fmt::format("{} catches {}{}", story.name, mutant,
                                        others.empty() ? "" : example(others.front())));
     }
@@ -98,8 +109,10 @@ int measure(int argc, char** argv) {
   app.add_option("--seeds", survey.seeds, "How many seeds each story plays")->check(CLI::PositiveNumber);
   app.add_option("--from", survey.first_seed, "The first seed");
   app.add_option("--jobs", survey.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
+  app.add_flag("--list", survey.lists_failures, "Print each seed that fails, and why");
   CLI11_PARSE(app, argc, argv);
-  (kind == "stories" ? measure_stories : measure_mutants)(survey);
+  if (kind == "stories") return measure_stories(survey) ? EXIT_SUCCESS : EXIT_FAILURE;
+  measure_mutants(survey);
   return EXIT_SUCCESS;
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "odds.h"
-#include "sim/campaign.h"
 #include "sim/probes.h"
 #include "stories.h"
 
@@ -69,9 +68,8 @@ constexpr uint64_t kSeedsPerPart = kSanitized ? 3 : 40;
 constexpr uint64_t kStorySeeds = kSanitized ? 2 : 10;
 
 // Why the store failed the story, if it did.
-std::optional<Violation> play(const Story& story, uint64_t seed, std::string_view mutant = "") {
+std::optional<Violation> play(const Story& story, uint64_t seed) {
   std::optional<Violation> failure;
-  hooks.mutant = mutant;
   try {
     Stage stage(seed, story.cast);
     story.play(stage);
@@ -79,7 +77,6 @@ std::optional<Violation> play(const Story& story, uint64_t seed, std::string_vie
   } catch (const Violation& violation) {
     failure = violation;
   }
-  hooks.mutant = "";
   return failure;
 }
 
@@ -170,22 +167,43 @@ const Profile* hunting_ground(std::string_view mutant) {
   return find_profile("races");
 }
 
-// A mutant that merely slows the store down has not shown what its rule is for.
-bool is_unsafe(Harm harm) { return harm != Harm::kUnproven; }
+// A catch gains a point, a miss loses two, and the story must come to four. One that catches the mutant in
+// four seeds of five fails this once in 3,000 changes, and one that leaves it to a coin fails six times in
+// seven.
+void expect_sure_catch(const Story& story, std::string_view mutant) {
+  constexpr int kMostSeeds = 100;
+  int caught = 0;
+  std::string why = "it passes";
+  for (int seed = 1; seed <= kMostSeeds; ++seed) {
+    const auto only = static_cast<uint64_t>(seed);
+    const Findings findings =
+        play_apart(story, {.first_seed = only, .last_seed = only, .mutant = std::string(mutant)});
+    for (const FailedSeed& failure : findings.failures) {
+      caught += is_unsafe(failure) ? 1 : 0;
+      why = failure.why;
+    }
+    if (caught - (2 * (seed - caught)) >= 4)
+      return fmt::print("{} is caught by {}: {}\n", mutant, story.name, why);
+  }
+  ADD_FAILURE() << story.name << " must force its fault, but catches it in " << caught << " of " << kMostSeeds
+                << " seeds: " << why;
+}
+
+TEST(Simulator, HasEveryMutantThatAStoryCatches) {
+  for (const Story& story : stories())
+    EXPECT_THAT(story.catches,
+                testing::Each(testing::AnyOfArray(mutant_names().begin(), mutant_names().end())))
+        << story.name;
+}
 
 class Mutants : public testing::TestWithParam<std::string_view> {};
 
 TEST_P(Mutants, AreCaught) {
   const std::string_view mutant = GetParam();
-  for (const Story& story : stories()) {
-    if (std::ranges::count(story.catches, mutant) == 0) continue;
-    // Whether the missing rule does harm may depend on where the seed puts things.
-    Violation failure("it passes");
-    for (uint64_t seed = 1; seed <= kStorySeeds && !is_unsafe(failure.harm); ++seed)
-      failure = play(story, seed, mutant).value_or(failure);
-    ASSERT_TRUE(is_unsafe(failure.harm)) << story.name << ": " << failure.what();
-    return fmt::print("{} is caught by {}: {}\n", mutant, story.name, failure.what());
-  }
+  std::vector<Story> catchers = stories();
+  std::erase_if(catchers, [&](const Story& story) { return std::ranges::count(story.catches, mutant) == 0; });
+  for (const Story& story : catchers) expect_sure_catch(story, mutant);
+  if (!catchers.empty()) return;
   // A few hunts take minutes of one core, and would be left running long after all other tests.
   Campaign campaign{
       .last_seed = 5000, .profile = hunting_ground(mutant), .mutant = std::string(mutant), .jobs = 4};
@@ -194,7 +212,7 @@ TEST_P(Mutants, AreCaught) {
     ASSERT_FALSE(findings.failures.empty()) << "no seed caught it";
     const FailedSeed& failure = findings.failures.front();
     campaign.first_seed = failure.seed + 1;
-    if (!is_unsafe(failure.harm)) continue;
+    if (!is_unsafe(failure)) continue;
     ASSERT_NO_THROW(run_seed(failure.seed, campaign.profile)) << "the seed fails without the mutant too";
     return fmt::print("{} is caught: {}\n", mutant, describe(campaign, failure));
   }

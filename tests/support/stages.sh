@@ -233,6 +233,11 @@ soak_seeds() {
   build/sim/bin/tessera-sim --seeds "$seeds" --jobs "$JOBS" --failures 10
 }
 
+# CI always plays the first ten seeds of a story, and any change to the code turns those into ten like these.
+soak_stories() {
+  build/sim/bin/sim_test odds stories --from "$SOAK_SEED" --seeds 50 --jobs "$JOBS" | sed '/^100%/d'
+}
+
 run_soak() {
   local name
   (($# > 0)) || set -- "${SOAK_PARTS[@]}"
@@ -240,7 +245,7 @@ run_soak() {
   begin_steps
   install_missing liblua5.4-dev # Release 0.4.0 needs it, and the scripts about upgrades build that.
   say "SOAK_SEED=${SOAK_SEED:=$SRANDOM} repeats the seeds of this run"
-  if is_among seeds "$@"; then step build-sim build sim tessera-sim; fi
+  if is_among seeds "$@"; then step build-sim build sim; fi
   if [[ $* != seeds ]]; then step build-release build release; fi
   if is_among scripts "$@"; then step build-earlier env PYTHONPATH=tests/repros python3 -B -m lib.earlier; fi
   wait
@@ -263,6 +268,9 @@ run_soak() {
     if is_among quiet "$@"; then step quiet-scripts tests/repros/run.py quiet --without test --jobs 1; fi
     wait
   fi
-  if has_passed build-sim; then step seeds soak_seeds; fi
+  if has_passed build-sim; then
+    step seeds soak_seeds
+    step stories soak_stories
+  fi
   end_steps
 }
