@@ -155,6 +155,21 @@ TEST_F(Stopping, HoldsNoCommandForAsLongAsAClientsTimeout) {
   EXPECT_EQ(redis("UNWATCH"), kOk);
 }
 
+TEST_F(Stopping, LetsAnExecThatHasFailedBeSentAgainUnderItsWatch) {
+  const auto buy = [&] {
+    for (const char* line : {"MULTI", "SET doubt:sword mine"}) redis(line);
+    return redis("EXEC");
+  };
+  redis("SET doubt:sword unsold");
+  ASSERT_EQ(redis("WATCH doubt:sword"), kOk);
+  ASSERT_THAT(buy(), is_error("UNKNOWN"));
+  RawClient idle = gateway->connect();
+  ASSERT_EQ(idle("GET a"), kNull);
+  stop();
+  ASSERT_EQ(idle.reply(), "");
+  EXPECT_EQ(buy(), "*-1\r\n");
+}
+
 TEST_F(Stopping, FinishesAFlush) {
   ASSERT_EQ(redis("MSET" + on_slow_keys(" ", " v", 1000)), kOk);
   redis.send("FLUSHALL\r\n");

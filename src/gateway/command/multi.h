@@ -32,7 +32,8 @@ struct Multi {
   Footprint footprint_of(Call call) const {
     return open && call.command->name == "exec" ? footprint() : Footprint(call);
   }
-  bool is_under_way() const { return open || (!watch.versions.empty() && !watch.left_over); }
+  // A watch that is left over counts, because its transaction would run unguarded on another connection.
+  bool is_under_way() const { return open || !watch.versions.empty(); }
   size_t held_bytes() const { return queued.bytes(); }
 
   Watch watch;
