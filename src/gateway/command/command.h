@@ -77,6 +77,8 @@ struct Command {
   // Called whenever the command is refused. Clients carry on after errors, so a command that later ones rely
   // on must make those fail.
   void (*on_refused)(Args args, Session& session) = nullptr;
+  // Whether these arguments make it a claim, at that time, although it lacks kClaims.
+  bool (*claims_with)(Args args, int64_t now_ms) = nullptr;
 
   bool has(Flags flag) const { return (flags & flag) != 0; }
   bool takes(size_t words) const {
@@ -106,6 +108,10 @@ constexpr Command reads(Bytes name, int arity, OnCell run, Join join = Join::kNo
 constexpr Command writes(Bytes name, int arity, OnCell run) { return {name, arity, run, Command::kWrites}; }
 constexpr Command claims(Command command) {
   command.flags |= Command::kClaims;
+  return command;
+}
+constexpr Command claims_if(decltype(Command::claims_with) test, Command command) {
+  command.claims_with = test;
   return command;
 }
 constexpr Command accumulates(Bytes name, int arity, OnCell run) {

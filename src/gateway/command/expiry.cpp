@@ -86,11 +86,23 @@ void persist(Args /*args*/, Cell& cell, Reply& reply) {
   cell.persist();
 }
 
+// Only one caller deletes the key, or meets a condition such as NX.
+template <TimeForm Form>
+bool deletes_or_tests(Args args, int64_t now_ms) {
+  const int64_t amount = parse_integer(args[1]).value_or(INT64_MAX);
+  return args.size() > 2 || amount <= (relative(Form) ? 0 : now_ms / unit_ms(Form));
+}
+
+template <TimeForm Form>
+constexpr Command expires() {
+  return claims_if(deletes_or_tests<Form>, writes(expire_name(Form), -3, expire<Form>));
+}
+
 constexpr auto kCommands = std::to_array<Command>({
-    writes(expire_name(kSeconds), -3, expire<kSeconds>),
-    writes(expire_name(kMilliseconds), -3, expire<kMilliseconds>),
-    writes(expire_name(kUnixSeconds), -3, expire<kUnixSeconds>),
-    writes(expire_name(kUnixMilliseconds), -3, expire<kUnixMilliseconds>),
+    expires<kSeconds>(),
+    expires<kMilliseconds>(),
+    expires<kUnixSeconds>(),
+    expires<kUnixMilliseconds>(),
     reads("ttl", 2, time_to_live<kSeconds>),
     reads("pttl", 2, time_to_live<kMilliseconds>),
     reads("expiretime", 2, time_to_live<kUnixSeconds>),

@@ -2,23 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/resp/text.h"
-
 namespace tessera::gateway {
-namespace {
-
-bool builds_on_a_value(const Footprint::Part& part) {
-  const auto& [command, args] = part.call;
-  for (size_t i = 2; command->name == "set" && i < args.size(); ++i) {
-    for (const Bytes option : {"ifeq", "ifne", "nx", "get"}) {
-      if (is(args[i], option)) return true;
-    }
-  }
-  return part.keys.first_written() > 0 || command->has(Command::kAccumulates) ||
-         command->has(Command::kClaims);
-}
-
-}  // namespace
 
 void Footprint::clear() {
   parts_.clear();
@@ -34,7 +18,12 @@ void Footprint::watch(Args keys, std::span<const tessera_version> versions) {
 
 // A write that builds on a value may come again in any words, because those can depend on the value that its
 // client has read, or on whether the gateway knows its script.
-Footprint::Repeat Footprint::repeat() const {
+Footprint::Repeat Footprint::repeat(int64_t now_ms) const {
+  const auto builds_on_a_value = [now_ms](const Part& part) {
+    const auto& [command, args] = part.call;
+    return part.keys.first_written() > 0 || command->has(Command::kAccumulates) || command->has(Command::kClaims) ||
+           (command->claims_with != nullptr && command->claims_with(args, now_ms));
+  };
   if (!request_id_.empty()) return Repeat::kSameId;
   if (!watched_keys_.empty() || std::ranges::any_of(parts_, builds_on_a_value)) return Repeat::kNone;
   return is_blind_ ? Repeat::kAnyReplacement : Repeat::kSameCommands;

@@ -45,7 +45,7 @@ class Footprint {
   std::span<const tessera_version> watched_versions() const { return watched_versions_; }
   Bytes request_id() const { return request_id_; }
   bool writes() const { return writes_; }
-  Repeat repeat() const;
+  Repeat repeat(int64_t now_ms) const;
 
   // These go in the order of the words, and may give a key more than once.
   void for_each_key(auto visit) const {

@@ -130,6 +130,15 @@ bool blind_set(Args args, int64_t now_ms, tessera_request& request) {
   return true;
 }
 
+bool tells_of_old_value(Args args, int64_t /*now_ms*/) {
+  for (size_t i = 2; i < args.size(); ++i) {
+    for (const Bytes option : {"ifeq", "ifne", "nx", "xx", "get"}) {
+      if (is(args[i], option)) return true;
+    }
+  }
+  return false;
+}
+
 void setnx(Args args, Cell& cell, Reply& reply) {
   reply.integer(cell.present() ? 0 : 1);
   if (!cell.present()) cell.point_at(args[1]);
@@ -272,7 +281,7 @@ constexpr auto kCommands = std::to_array<Command>({
     reads("strlen", 2, length),
     reads("getrange", 4, getrange),
     reads("substr", 4, getrange),
-    assigns<parse_set>("set", -3),
+    claims_if(tells_of_old_value, assigns<parse_set>("set", -3)),
     assigns<parse_setex>("setex", 4),
     assigns<parse_psetex>("psetex", 4),
     claims(assigns<parse_getset>("getset", 3)),

@@ -76,7 +76,7 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
   if (ending.status == TESSERA_UNKNOWN)
     footprint.for_each_written_key([&](Bytes key) { backend_.settle(key, unsettled_); });
   if (ending.loss_mark == 0) return;
-  const Footprint::Repeat repeat = footprint.repeat();
+  const Footprint::Repeat repeat = footprint.repeat(backend_.time_ms());
   const uint64_t commands = repeat == Footprint::Repeat::kSameCommands ? name_of_commands(footprint) : 0;
   footprint.for_each_written_key([&](Bytes key) {
     auto write = repeat == Footprint::Repeat::kNone
@@ -116,7 +116,7 @@ bool Ledger::have_earlier_flushes_ended() const {
 }
 
 bool Ledger::may_repeat_in_vain(const Footprint& footprint) const {
-  if (!unsynced_.has_told() || footprint.repeat() != Footprint::Repeat::kNone) return false;
+  if (!unsynced_.has_told() || footprint.repeat(backend_.time_ms()) != Footprint::Repeat::kNone) return false;
   bool may_repeat = false;
   footprint.for_each_written_key(
       [&](Bytes key) { may_repeat |= unsynced_.may_be_repeated(Unsynced::Write::accumulating(key).name); });
