@@ -45,6 +45,7 @@ void Batch::begin(Session& session, Form form) {
   if (!request_id_.empty() && footprint_.first_written_key()) cells_.declare(*footprint_.first_written_key());
   footprint_.for_each_key([this](Bytes key) { cells_.declare(key); });
   way_ = Way::kRead;
+  room_ = kMaxReplyBytes;
   is_aborted_ = false;
   changed_key_.reset();
   gave_up_ = status_ = TESSERA_OK;
@@ -172,7 +173,7 @@ void Batch::run_commands(Cells::Items items) {
   cells_.load(items, session_->memory, way_ == Way::kFunction ? 2 * value_bytes(items) : 0);
   session_->batch_time_ms = items.empty() ? session_->now_ms() : items[0]->latest_ms;
   // The replies to a write that has been applied must not fail. They are smaller than its commands.
-  Reply reply(replies_, session_->protocol, kMaxReplyBytes, way_ == Way::kBlind ? nullptr : &replies_charge_);
+  Reply reply(replies_, session_->protocol, room_, way_ == Way::kBlind ? nullptr : &replies_charge_);
   if (form_ == Form::kExec) reply.array(footprint_.parts().size());
   session_->interpreter.renew_budget();
   for (const auto& [call, keys] : footprint_.parts()) {
@@ -182,6 +183,7 @@ void Batch::run_commands(Cells::Items items) {
       apply_whole(call, cells_, *session_, reply);
     }
     cells_.check_memory();
+    if (reply.overflowed() && room_ < kMaxReplyBytes) throw Shortage();
     check_whole(reply);
   }
   session_->batch_time_ms.reset();
@@ -222,7 +224,8 @@ bool Batch::may_go_key_by_key() const {
   return status_ == TESSERA_INVALID || (status_ == TESSERA_FULL && join != Join::kOk);
 }
 
-void Batch::finish(const tessera_result& result) {
+void Batch::finish(const tessera_result& result, size_t room) {
+  room_ = room;
   const bool stands =
       !failed(result.status) && (result.status == TESSERA_OK || (gave_up_ == TESSERA_OK && !is_aborted_));
   session_->ledger.finish(footprint_, {.status = result.status,

@@ -32,7 +32,8 @@ class Batch {
 
   // The request lasts until the next call. finish() may be given a get's result again.
   tessera_request request();
-  void finish(const tessera_result& result);
+  // Replies to a read that pass `room` are not made, and the batch has then lacked memory.
+  void finish(const tessera_result& result, size_t room = kMaxReplyBytes);
 
   // Of the last finish(). A command that has replied with an error of its own has not failed.
   uint32_t status() const { return status_; }
@@ -80,6 +81,7 @@ class Batch {
   Cells cells_;
   Way way_ = Way::kRead;
   bool is_put_ = false;
+  size_t room_ = kMaxReplyBytes;
   std::vector<tessera_request> steps_;  // Of a transaction.
 
   // Of the last run.

@@ -38,8 +38,8 @@ void Operation::on_result(const tessera_result& result) {
   window->session_.channel.observe(result, submitted_at);
   bool behind_put_off = false;  // Reads of one key keep their order.
   for (Operation* each = this; each != nullptr; each = std::exchange(each->follower, nullptr)) {
-    window->finish(*each, result);
-    behind_put_off = behind_put_off || !window->has_room_for_answer(*each);
+    window->finish(*each, result, behind_put_off ? 0 : window->room_for_answer(*each));
+    behind_put_off = behind_put_off || (each->batch.lacked_memory() && window->may_put_off(*each));
     if (behind_put_off) {
       window->put_off(*each);
     } else if (each->batch.lacked_memory()) {
@@ -153,8 +153,8 @@ void Window::note_running(Operation& operation) {
   order_->on_sent(operation);
 }
 
-void Window::finish(Operation& operation, const tessera_result& result) {
-  if (order_->on_result(operation, result)) operation.batch.finish(result);
+void Window::finish(Operation& operation, const tessera_result& result, size_t room) {
+  if (order_->on_result(operation, result)) operation.batch.finish(result, room);
   operation.flight.end();
   operation.done = true;
   --running_;
@@ -168,12 +168,17 @@ void Window::finish(Operation& operation, const tessera_result& result) {
   wake_.soon();
 }
 
-// Values that are far larger than expected must not take the memory of replies that are due before them.
-bool Window::has_room_for_answer(const Operation& operation) const {
-  if (operation.batch.writes() || &operation == queue_.front().get()) return true;
-  if (operation.batch.lacked_memory()) return false;
-  return operation.reply_bytes <= kScantBytes ||
-         (reply_bytes_ <= 2 * kWindowBytes && !session_.memory.is_short());
+bool Window::may_put_off(const Operation& operation) const {
+  return !operation.batch.writes() && &operation != queue_.front().get();
+}
+
+// Values that are far larger than expected must not take the memory of replies that are due before them. Nor
+// may they take the time to be copied, because one fetch can answer hundreds of reads.
+size_t Window::room_for_answer(const Operation& operation) const {
+  if (!may_put_off(operation)) return kMaxReplyBytes;
+  if (session_.memory.is_short()) return kScantBytes;
+  const size_t of_others = reply_bytes_ - operation.reply_bytes;
+  return 2 * kWindowBytes - std::min(of_others, 2 * kWindowBytes - kScantBytes);
 }
 
 void Window::put_off(Operation& operation) {

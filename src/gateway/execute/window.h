@@ -122,8 +122,9 @@ class Window {
   bool has_room() const;
   bool start_key(const Command& command, Args args, bool last);
   void note_running(Operation& operation);
-  void finish(Operation& operation, const tessera_result& result);
-  bool has_room_for_answer(const Operation& operation) const;
+  void finish(Operation& operation, const tessera_result& result, size_t room = kMaxReplyBytes);
+  bool may_put_off(const Operation& operation) const;
+  size_t room_for_answer(const Operation& operation) const;
   void put_off(Operation& operation);
 
   Session& session_;
