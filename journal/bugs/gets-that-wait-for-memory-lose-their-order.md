@@ -14,3 +14,16 @@ behind hundreds of later ones until its deadline. The gateway can use no later a
 One client that was offered 3,000 gets of 4 MB a second, several times what it could fetch, answered a fifth fewer than before. That is the mean of six runs on a busy machine, which ranged from 36% fewer to 21% more.
 
 **Test.** `Limits.GetsThatWaitForMemoryKeepTheirOrder`, and the test above, which is unchanged and then passed 121 runs on those cores.
+
+## It came back
+
+The test still got no value in 4 of 18 runs, with six copies on two cores.
+
+**A wrong guess.** Equal gets share a fetch, and the gateway copied each answer into a reply before it found that there was no room, so the thread seemed to be busy with copies. But pipelined reads ask for a version and are never merged.
+Leaving out the copy still helped: a starved thread got through about 100 answers in a timeout, where it took 40.
+
+**Cause.** A woken get looked its key up again before it took its room, and each poll meanwhile saw that room free and woke more. A gateway polls often, so soon the whole line was awake, and the quickest home won again. The test of the first fix had one key, and slept in its polls.
+
+**Fix.** A get that has waited takes its room before it looks up. It gives it back if that try fails.
+
+**Test.** `Limits.GetsThatWaitForMemoryKeepTheirOrderAcrossHomes`, which failed in two of four runs without the fix.

@@ -100,6 +100,34 @@ TEST_F(Limits, GetsThatWaitForMemoryKeepTheirOrder) {
   }
 }
 
+TEST_F(Limits, GetsThatWaitForMemoryKeepTheirOrderAcrossHomes) {
+  constexpr uint64_t kKeys = 16;
+  constexpr uint64_t kGets = 200;
+  Client narrow = open({.max_in_flight_mib = 1});
+  std::vector<tessera_version> versions;
+  for (uint64_t key = 0; key < kKeys; ++key) {
+    ASSERT_THAT(client.put(std::to_string(key), random_bytes(600'000, key)), is_ok());
+    versions.push_back(narrow.get(std::to_string(key)).version);
+  }
+  // The last of each key fetches nothing. When those have their answers, all the others stand in the line.
+  for (uint64_t i = 0; i < kGets + kKeys; ++i) {
+    const tessera_version known = i < kGets ? tessera_version{} : versions[i % kKeys];
+    ASSERT_EQ(narrow.submit(Request::get(std::to_string(i % kKeys)).if_changed(known).timeout(60s).tag(i)),
+              TESSERA_OK);
+  }
+  std::vector<uint64_t> order;
+  // It polls without waiting, as a busy gateway does.
+  for (uint64_t answered = 0; answered < kGets + kKeys;) {
+    for (const tessera_result& result : narrow.poll()) {
+      ASSERT_EQ(result.status, TESSERA_OK);
+      ++answered;
+      result.tag < kGets ? order.push_back(result.tag) : order.clear();
+    }
+  }
+  // The first two may have been admitted before that.
+  for (size_t i = 3; i < order.size(); ++i) ASSERT_LT(order[i - 1], order[i] + 32);
+}
+
 TEST_F(Limits, AKeyRemembers4096RequestIds) {
   for (int i = 0; i < 4096; ++i) ASSERT_THAT(client.increment("n", 1, std::to_string(i)), is_ok()) << i;
   EXPECT_THAT(client.increment("n", 1, "one more"), ended(TESSERA_BUSY));

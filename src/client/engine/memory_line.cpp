@@ -16,7 +16,7 @@ bool MemoryLine::admit(Row& row, uint64_t bytes, uint64_t kept_bytes) {
   return false;
 }
 
-// Each looks its key up again, and the quickest get the room. A caller may be unable to use any answer before
+// Each looks its key up again. A caller may be unable to use any answer before
 // the oldest, so the oldest are woken, and no more than fit.
 void MemoryLine::wake(uint64_t kept_bytes) {
   constexpr int kAtOnce = 64;

@@ -73,7 +73,7 @@ class Get final : public Row {
     uint32_t expiries_missed = 0;  // The key was written again before its expiry was final.
     uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
     uint64_t admitted_bytes = 0;
-    uint64_t awaited_bytes = 0;
+    uint64_t awaited_bytes = 0;  // It has been refused these, and has yet to get them.
     Findings findings;
     HorizonRead horizon;
     Time seen_at;  // When the candidate was examined, if it expires.

@@ -21,7 +21,8 @@ void Footprint::watch(Args keys, std::span<const tessera_version> versions) {
 Footprint::Repeat Footprint::repeat(int64_t now_ms) const {
   const auto builds_on_a_value = [now_ms](const Part& part) {
     const auto& [command, args] = part.call;
-    return part.keys.first_written() > 0 || command->has(Command::kAccumulates) || command->has(Command::kClaims) ||
+    return part.keys.first_written() > 0 || command->has(Command::kAccumulates) ||
+           command->has(Command::kClaims) ||
            (command->claims_with != nullptr && command->claims_with(args, now_ms));
   };
   if (!request_id_.empty()) return Repeat::kSameId;
