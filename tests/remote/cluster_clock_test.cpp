@@ -76,6 +76,25 @@ TEST_P(WrongMachine, WaitsForTheLivingBeforeItLeavesOutTheDead) {
   EXPECT_FALSE(knows_time(clock));
 }
 
+class SlightlyWrongMachine : public WrongMachine {};
+INSTANTIATE_TEST_SUITE_P(, SlightlyWrongMachine, testing::Values(900, -900));
+
+// The clocks are close enough to count as agreeing, and only one of those that answer is right.
+TEST_P(SlightlyWrongMachine, OutvotesNoSurvivorByASmallError) {
+  for (const int servers : {3, 4, 5, 6}) {
+    const int living = (servers + 1) / 2;
+    ClusterClock clock = clock_of(servers);
+    std::set<std::string> dead;
+    for (int server = living; server < servers; ++server) dead.insert(std::to_string(server));
+    clock.set_servers(clock.servers(), dead);
+    hear_right(clock, 0);
+    for (int server = 1; server < living; ++server) hear_wrong(clock, server);
+    const ClusterTime time = clock.agreed(now(), now()).value_or(ClusterTime{});
+    EXPECT_LE(time.earliest_ms, true_ms()) << servers << " servers";
+    EXPECT_GE(time.latest_ms, true_ms()) << servers << " servers";
+  }
+}
+
 TEST_P(WrongMachine, HasOneVoteForAllItsServers) {
   ClusterClock clock = clock_of(5);
   hear_right(clock, 0);
