@@ -1,4 +1,5 @@
 // Transactions whose writes are in doubt or are repeated, and whose keys are lost.
+#include "client/job.h"
 #include "sim/races.h"
 #include "sim/transaction/market.h"
 
@@ -60,6 +61,7 @@ void a_decision_is_collected_before_its_owner_hears_of_it(Stage& stage) {
     rival.call(step(TESSERA_INCREMENT, "anchor"));
     stage.release(stage.home(), owner);
     expect(stage.finish(answer).status == (with_id ? TESSERA_OK : TESSERA_UNKNOWN), "only an id can tell");
+    expect(with_id || Bytes(stage.finish(answer).message) == kFateHidden.message, "the answer says why");
     expect(rival.get("other") == (with_id ? "2" : "1"), "the transaction is applied once");
   }
 }
