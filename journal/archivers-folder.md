@@ -36,3 +36,8 @@ A mount point that was marked, or in which an earlier release began a copy, pass
 ## Tests
 
 `ArchiveFolder`, and both scripts. The harness of `tests/repros` marks an empty folder before it starts an archiver there.
+
+## A sync of an earlier write
+
+The first fix checked the path only when a batch was synced. An independent test wrote ten orders, put older copies in the folders' place, and synced afterwards. A pass with no batch touched no disk, so all ten syncs succeeded, and a power cut took all ten orders.
+Every pass now checks the shard's last file first. A swap after that check is concurrent with the sync, and no different from one after it.

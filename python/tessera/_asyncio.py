@@ -11,7 +11,7 @@ from ._operations import Call
 from ._options import ClientOptions, Config, options_of
 from ._pump import Pending, Pump
 from ._requests import Data
-from ._results import Entry, Error, Status, for_writer
+from ._results import Entry, Error, Status, after_deleting, for_writer
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -116,7 +116,10 @@ class AsyncClient(Inspectable):
         """Deletes, one by one, each key with that prefix that is there throughout. Returns how many."""
         deleted, cursor = await self.delete_prefix_page(prefix)
         while cursor != 0:
-            more, cursor = await self.delete_prefix_page(prefix, cursor)
+            try:
+                more, cursor = await self.delete_prefix_page(prefix, cursor)
+            except Error as error:
+                raise after_deleting(deleted, error) from None
             deleted += more
         return deleted
 

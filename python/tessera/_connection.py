@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from . import _abi
+from ._requests import may_change
 from ._results import Error, OutcomeUnknown, Status
 
 T = TypeVar("T")
@@ -163,7 +164,7 @@ class Connection:
         """They have ended as unknown, but the library would let later requests overtake them."""
         while self.stats().in_flight:
             left_us = int((deadline - time.monotonic()) * 1e6)
-            if left_us < 0 or all(keys.isdisjoint(write.keys) for write in self._writes.values()):
+            if left_us < 0 or not any(may_change(write, keys) for write in self._writes.values()):
                 return
             for result in self.results[: self.poll(min(left_us, SLICE_US))]:
                 self._end_interrupted_write(result)

@@ -26,9 +26,15 @@ class Order:
     def __init__(self) -> None:
         self._tied: dict[int, Connection] = {}
         self.unsettled: dict[bytes, Connection] = {}  # The keys of unknown writes.
+        self.unsettled_prefixes: dict[bytes, Connection] = {}  # No read settles all the keys of one.
 
     def connection_of(self, key: bytes) -> Connection | None:
         return self._tied.get(_group_of(key))
+
+    def in_doubt_on(self, key: bytes) -> set[Connection]:
+        """The connections on which an unknown write of the key may still take effect."""
+        writers = {each for prefix, each in list(self.unsettled_prefixes.items()) if key.startswith(prefix)}
+        return writers | {writer} if (writer := self.unsettled.get(key)) else writers
 
     def run(
         self, connection: Connection, writes: Numbered, decode: Callable[[_abi.Result], T], timeout: float
@@ -56,6 +62,9 @@ class Order:
         finally:
             if in_doubt:
                 self.unsettled.update({key: connection for n in mine for key in writes[n].keys})
+                self.unsettled_prefixes.update(
+                    {writes[n].keys[0]: connection for n in mine if writes[n].op == _abi.DELETE_PREFIX}
+                )
         if not in_doubt:
             for group in fresh:
                 if self._tied.get(group) is connection:

@@ -17,6 +17,7 @@ from . import _abi, _functions
 from ._backlog import BEHIND_A_CANCELLED_WRITE, Backlog
 from ._connection import BATCH_RESULTS, RETRY_US, SLICE_US, Connection, error_of
 from ._operations import Call
+from ._requests import may_change
 from ._results import Error, OutcomeUnknown, Status, is_foreign
 from ._worker import Worker
 
@@ -90,6 +91,7 @@ class Pump:
         self._unread = 0  # No more than so many of the connection's results are new.
         self._worker = Worker()
         self._cancelled: dict[bytes, set[Pending[Any]]] = {}  # The unfinished ones, by key.
+        self._cancelled_prefixes: set[Pending[Any]] = set()  # Deletes, whose keys are not known.
         self.unfinished: set[Pending[Any]] = set()
         self.ended: dict[Pending[Any], None] = {}  # In order. Its owner empties it.
 
@@ -136,6 +138,8 @@ class Pump:
             or write._call.requests[0].op == _abi.SYNC
         ):
             return
+        if write._call.requests[0].op == _abi.DELETE_PREFIX:
+            self._cancelled_prefixes.add(write)
         for key in write._keys():
             self._cancelled.setdefault(key, set()).add(write)
 
@@ -183,7 +187,10 @@ class Pump:
             return
         self.unfinished.add(pending)
         if self._cancelled:
-            pending._follows = [each for key in pending._keys() for each in self._cancelled.get(key, ())]
+            keys = pending._keys()
+            pending._follows = [each for key in keys for each in self._cancelled.get(key, ())] + [
+                each for each in self._cancelled_prefixes if may_change(each._call.requests[0], keys)
+            ]
         for index, request in enumerate(pending._call.requests):
             flight, held = (pending, index), self._held[request.op not in _abi.READS]
             if held or self._submit(flight):
@@ -262,6 +269,7 @@ class Pump:
         self.ended[pending] = None
         self.unfinished.discard(pending)
         pending._follows.clear()
+        self._cancelled_prefixes.discard(pending)
         for key in pending._keys() & self._cancelled.keys() if self._cancelled else ():
             self._cancelled[key].discard(pending)
             if not self._cancelled[key]:

@@ -111,6 +111,12 @@ def request(
     return raw
 
 
+def may_change(write: _abi.Request, keys: set[bytes]) -> bool:
+    if write.op == _abi.DELETE_PREFIX:
+        return any(key.startswith(write.keys[0]) for key in keys)
+    return not keys.isdisjoint(write.keys)
+
+
 def put(key: Data, value: Data, options: WriteOptions | StepOptions) -> _abi.Request:
     raw = request(_abi.PUT, key, options)
     raw.value = value = encode(value)

@@ -49,6 +49,13 @@ def for_writer(error: Error) -> Error:
     return OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {error}")
 
 
+def after_deleting(count: int, error: Error) -> Error:
+    """What a delete by prefix raises when a page fails. Its earlier pages have been applied."""
+    if count == 0 or isinstance(error, OutcomeUnknown):
+        return error
+    return OutcomeUnknown(Status.UNKNOWN, f"it has deleted {count} keys, and then failed as {error}")
+
+
 class Version(NamedTuple):
     """Names one value of one key."""
 

@@ -84,7 +84,7 @@ class Session:
                 return order.run(connection, left, decode, deadline - time.monotonic())
             return *connection.run(requests, decode, deadline - time.monotonic()), {}
 
-        if order.unsettled and (number != _USUAL or len(self._connections) > 1):
+        if (order.unsettled or order.unsettled_prefixes) and (number != _USUAL or len(self._connections) > 1):
             self._settle([key for request in requests for key in request.keys], deadline)
         left: Numbered = dict(enumerate(requests))
         while True:
@@ -144,7 +144,7 @@ class Session:
             return connection.run([get], lambda _: None, deadline - time.monotonic())[1]
 
         for key in keys:
-            if writer := self._order.unsettled.get(key):
+            for writer in self._order.in_doubt_on(key):
                 for failure in self._use(read, 0, self._find(writer, _USUAL), deadline):
                     if failure.status != Status.LOST:
                         raise failure

@@ -546,6 +546,52 @@ def test_a_cancelled_commit_precedes_the_next_write(config: Path) -> None:
     asyncio.run(play())
 
 
+def test_a_cancelled_delete_by_prefix_precedes_the_next_write(config: Path) -> None:
+    async def play() -> None:
+        async with AsyncClient(config) as client:
+            keys = [f"round:{number}" for number in range(2000)]
+            await client.multi_put([(key, "old") for key in keys])
+            clearing = asyncio.create_task(client.delete_prefix("round:"))
+            await asyncio.sleep(0)
+            clearing.cancel()
+            await asyncio.wait([clearing])
+            await client.multi_put([(key, "new") for key in keys])
+            await client.flush()
+            assert await client.multi_get(keys) == [b"new"] * len(keys)
+
+    asyncio.run(play())
+
+
+def test_an_interrupted_delete_by_prefix_precedes_the_next_write(
+    config: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(*_: object) -> int:
+        raise KeyboardInterrupt
+
+    with Client(config) as client:
+        keys = [f"season:{number}" for number in range(2000)]
+        client.multi_put([(key, "old") for key in keys])
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(Connection, "poll", interrupt)
+            client.delete_prefix("season:")
+        client.multi_put([(key, "new") for key in keys])
+        client.flush()
+        assert client.multi_get(keys) == [b"new"] * len(keys)
+
+
+def test_a_delete_by_prefix_that_stops_midway_is_unknown(
+    config: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def page(_client: Client, _prefix: str, cursor: int = 0) -> tuple[int, int]:
+        if cursor:
+            raise Error(Status.UNAVAILABLE, "the second shard is silent")
+        return 3, 1
+
+    monkeypatch.setattr(Client, "delete_prefix_page", page)
+    with Client(config) as client, pytest.raises(OutcomeUnknown, match="deleted 3 keys"):
+        client.delete_prefix("match:")
+
+
 def test_a_batch_that_is_held_back_ends_near_its_timeout(own_cluster: Path) -> None:
     with Client(own_cluster / "cluster.toml", timeout=0.5) as client, frozen(own_cluster):
         began = time.monotonic()

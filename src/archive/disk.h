@@ -38,6 +38,8 @@ class Disk {
     write(file, offset, bytes);
     sync(file);
   }
+  // Throws unless the next start would find this very file.
+  virtual void require_in_place(const std::string& /*file*/) {}
   // Makes the next reads of the file come from the medium, as they would after a power cut.
   virtual void uncache(const std::string& /*file*/) {}
 };

@@ -47,6 +47,8 @@ uint64_t ShardFiles::base_number() const {
 }
 
 void ShardFiles::append(const Source& source, Bytes batches) {
+  // A pass with no batch confirms the earlier ones again.
+  if (!files_.empty()) disk_.require_in_place(files_.back().name);
   while (!batches.empty()) {
     // Those that go to one file share a sync.
     std::optional<File> next;

@@ -152,14 +152,16 @@ void FolderDisk::truncate(const std::string& file, uint64_t size) {
 void FolderDisk::sync(const std::string& file) {
   const fs::path path = root_ / file;
   or_refuse(::fdatasync(open(file, false)), "sync", path);
-  require_at(find(file), open(file, false));
+  require_in_place(file);
 }
 
 // It does not sync, because the kernel tells of a failed write only once, and the writer must hear that.
 void FolderDisk::uncache(const std::string& file) {
   ::posix_fadvise(open(file, false), 0, 0, POSIX_FADV_DONTNEED);
-  require_at(find(file), open(file, false));
+  require_in_place(file);
 }
+
+void FolderDisk::require_in_place(const std::string& file) { require_at(find(file), open(file, false)); }
 
 void FolderDisk::remove(const std::string& file) {
   const fs::path path = find(file);

@@ -38,6 +38,7 @@ class FolderDisk final : public archiver::Disk {
   void remove(const std::string& file) override;
   void mend(const std::string& file, uint64_t offset, Bytes bytes) override;
   void uncache(const std::string& file) override;
+  void require_in_place(const std::string& file) override;
 
  private:
   int open(const std::string& file, bool create);

@@ -30,6 +30,8 @@ std::optional<CounterPart> part_in(bool present, Bytes value) {
   return present ? CounterPart::decode(value) : CounterPart{};
 }
 
+}  // namespace
+
 // A writer that is in doubt would take a missing tag for an addition that was never counted, and add it
 // again.
 tessera_action erase_part(void* context, tessera_item* item) {
@@ -47,7 +49,10 @@ tessera_action erase_part(void* context, tessera_item* item) {
   return TESSERA_WRITE;
 }
 
-}  // namespace
+bool is_named_like_a_part(Bytes key) {
+  const size_t mark = key.find_last_not_of("0123456789");
+  return mark != Bytes::npos && mark + 1 < key.size() && key[mark] == '#';
+}
 
 Counters::Tally::Tally(Counters& its_owner, std::string its_part)
     : owner(its_owner),

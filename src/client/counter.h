@@ -13,6 +13,11 @@
 
 namespace tessera {
 
+bool is_named_like_a_part(Bytes key);
+// The update that empties a part, and keeps any other kind of value. Its context is a std::string, which gets
+// the new value.
+tessera_action erase_part(void* context, tessera_item* item);
+
 class Counters {
  public:
   Counters(Engine& engine, Cluster& cluster) : engine_(engine), cluster_(cluster), env_(cluster.env()) {}

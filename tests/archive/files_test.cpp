@@ -159,6 +159,16 @@ TEST(Horizon, GivesNoPassTheTermOfALaterKeeper) {
   EXPECT_EQ(horizon.find_line().value_or(Line()).time(), 14);
 }
 
+TEST_F(ArchiveFiles, ConfirmNoEarlierBatchOnceACopyIsInTheirPlace) {
+  add_base({});
+  ShardFiles files(disk, source, 0);
+  files.append(source, "");
+  const std::filesystem::path cluster = folder.path() / folder_of(source.cluster_id);
+  std::filesystem::rename(cluster, folder.path() / "former");
+  std::filesystem::copy(folder.path() / "former", cluster);
+  EXPECT_THAT([&] { files.append(source, ""); }, ThrowsMessage<Refusal>(HasSubstr("replaced")));
+}
+
 TEST_F(ArchiveFiles, DoNotStandForThoseOfAnArchiverWhoseFolderIsEmpty) {
   add_base({});
   const support::TempDir mount_point;

@@ -304,6 +304,7 @@ void a_frozen_trade_outlasts_its_id(Stage& stage) {
   expect(bo.get("other") == "1", "it is not applied again");
 }
 
+template <tessera_op kErase>
 void a_counter_is_erased_after_an_unknown_addition(Stage& stage) {
   Trader adder(stage);
   Trader eraser(stage);
@@ -316,7 +317,10 @@ void a_counter_is_erased_after_an_unknown_addition(Stage& stage) {
   const tessera_request sum = step(TESSERA_COUNTER_GET, "kills");
   expect(stage.finish(answer).status == TESSERA_UNKNOWN && eraser.call(sum).value == "5",
          "the story's addition is counted, and ends as unknown");
-  eraser.call(step(TESSERA_COUNTER_DELETE, "kills"));
+  tessera_request erase = step(kErase, "kills");
+  do {
+    eraser.call(erase);
+  } while (kErase == TESSERA_DELETE_PREFIX && (erase.cursor = eraser.last_cursor()) != 0);
   stage.release(stage.home(), adder);
   add.delta = 1;
   add.timeout_ms = 0;
@@ -562,9 +566,13 @@ std::vector<Story> transaction_fault_stories() {
        kLongLog,
        {"look_past_check"}},
       {"ACounterIsErasedAfterAnUnknownAddition",
-       a_counter_is_erased_after_an_unknown_addition,
+       a_counter_is_erased_after_an_unknown_addition<TESSERA_COUNTER_DELETE>,
        {},
        {"erase_drops_tags"}},
+      {"ACountersPrefixIsDeletedAfterAnUnknownAddition",
+       a_counter_is_erased_after_an_unknown_addition<TESSERA_DELETE_PREFIX>,
+       {},
+       {"prefix_drops_tags"}},
       {"AClientErasesItsOwnUnknownAddition", a_client_erases_its_own_unknown_addition<false>, {}, {}},
       {"AClientErasesAnAdditionThatNeverLands",
        a_client_erases_its_own_unknown_addition<true>,

@@ -46,6 +46,7 @@ class Trader final : public Process {
   void thaw();
   // It dies as it gets the answer, before it has tidied up, and starts again.
   void commit_and_die(const Steps& steps);
+  uint64_t last_cursor() const { return last_cursor_; }
   Store& store() { return store_.value(); }
   void set_dozing(bool dozing);
 
