@@ -99,7 +99,10 @@ def test_asyncio_shares_messages_and_has_every_operation(config: Path) -> None:
 
     asyncio.run(main())
     operations = {name for name in dir(Client) if not name.startswith("_")}
-    assert operations <= set(dir(AsyncClient)) and operations - set(dir(PolledClient)) == {"scan"}
+    assert operations <= set(dir(AsyncClient)) and operations - set(dir(PolledClient)) == {
+        "scan",
+        "delete_prefix",
+    }
 
 
 def test_asyncio_goes_on_while_the_servers_are_silent(own_cluster: Path) -> None:

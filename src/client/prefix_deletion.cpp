@@ -23,8 +23,8 @@ Task<> delete_page(Engine& engine, Cluster& cluster, std::unique_ptr<Submission>
   for (size_t i = 0; i < entries.size(); ++i) {
     const Bytes key = bytes(entries[i].key);
     const bool may_have_tags = is_named_like_a_part(key) && !TESSERA_MUTANT(prefix_drops_tags);
-    std::unique_ptr<Submission> write =
-        engine.make_errand(may_have_tags ? TESSERA_UPDATE : TESSERA_DELETE, key, request->deadline, errands[i]);
+    std::unique_ptr<Submission> write = engine.make_errand(may_have_tags ? TESSERA_UPDATE : TESSERA_DELETE,
+                                                           key, request->deadline, errands[i]);
     if (may_have_tags) {
       write->update = erase_part_or_value;
       write->update_context = &emptied_part;
