@@ -47,6 +47,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [When writes outrun folding](log-overload.md)
 - [Why writes waited for seconds after a failover](log-under-a-burst.md)
 - [Clients that kept their own network congested](congested-network.md)
+- [The rules of fairness, in full](who-waits.md)
 - [One budget for what a client takes on](one-budget.md)
 - [Accepted requests under heavy overload](resting-clients.md)
 - [One slow server among many](one-slow-server.md)

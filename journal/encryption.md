@@ -45,4 +45,4 @@ the connections that proved only the old secret, since a thief's connection woul
 whose notice tells a client exactly which writes were applied, so no request fails. `tests/faults/secret_test.cpp` changes the secret twice
 under load, and checks that not even the epoch moves.
 
-The costs in [the manual](../docs/security.md#what-it-costs) were measured at `e7bd36e`.
+The costs in [the manual](../docs/security.md#encryption) were measured at `e7bd36e`.

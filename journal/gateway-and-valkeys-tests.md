@@ -32,3 +32,38 @@ Most of the tests that stop use lists, sorted sets, streams, `SORT`, `WAIT`, `SA
 
 An earlier run had 75 passes in `scripting`. The others needed `cmsgpack`, the settings of `cjson`, `loadstring`, `SCRIPT SHOW`, an undeclared key, a script that
 runs for a second, or the words of Lua 5.1's errors.
+
+## The run that the manual gave until `209b6c9d`
+
+Valkey's own tests (the tree of 24 October 2024) run from a Valkey checkout. **They erase the cluster.**
+
+```sh
+./runtest --host 127.0.0.1 --port 6379 --clients 1 --singledb --ignore-encoding --ignore-digest --durable \
+  --tags "-needs:debug -needs:repl" --skipfile skip.txt \
+  --single unit/type/string --single unit/type/incr --single unit/expire --single unit/scan
+```
+
+149 tests pass and none fails. The tags leave out those that need `DEBUG` or replication, and this `skip.txt` leaves out 41
+that use unsupported commands:
+
+```
+/.*SETBIT.*
+/.*GETBIT.*
+/^LCS .*
+/.*[SHZ]SCAN.*
+MGET against non-string key
+MSETNX with already existent key
+MSETNX with not existing keys
+MSETNX with not existing keys - same key twice
+MSETNX with already existing keys - same key twice
+SETRANGE against key with wrong type
+GETRANGE against wrong key type
+Extended SET GET with incorrect type should result in wrong type error
+INCR fails against a key holding a list
+INCRBYFLOAT fails against a key holding a list
+EXPIRE - write on expire should work
+/.*SCAN regression test for issue #4906
+```
+
+In `unit/multi` one refusal spoils the tests behind it, so each is run alone, with `--only`. Of the 24 that come before those on replication
+and need neither `DEBUG` nor a second database, nine fail, because they use several keys or unsupported commands.
