@@ -13,6 +13,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [What the fixes of 0.2.0, 0.3.0 and 0.3.1 cost](cost-of-the-fixes.md)
 - [What limits the peak, the servers and a failover's backlog](peak-on-shared-cores.md)
 - [The switches that are off by default](switches.md)
+- [Figures of the builds before 0.5.0](figures-before-0.5.md)
 
 ## The client
 
@@ -117,6 +118,8 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A stamp is a lease](stamps-are-leases.md)
 - [Receipts, and a stamp that old keepers do not write](receipts.md)
 - [A review of the voters and the stamps](review-of-votes-and-stamps.md)
+- [etcd's record of progress](record-of-progress.md)
+- [A restored server ends itself](restores-are-reported.md)
 - [Time that no single machine can move](cluster-time.md)
 - [Only a majority tells the time](majority-time.md)
 
@@ -134,6 +137,8 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A backup at one instant](a-backup-at-one-instant.md)
 - [The archive](archive.md)
 - [A cut with no waiting](a-cut-with-no-waiting.md)
+- [Which folder an archiver may write to](archivers-folder.md)
+- [One restore decides by the files](one-restore.md)
 
 ## The gateway
 
@@ -141,6 +146,8 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Keeping the gateway within its memory](gateway-memory.md)
 - [Clients that send a pipeline again](gateway-resent-pipelines.md)
 - [Resent Redis commands: let the caller say](gateway-once.md)
+- [One path for every command in the gateway](gateway-one-path.md)
+- [The gateway's password, and its flushes](gateway-password-and-flush.md)
 - [Restarting a gateway under load](gateway-restart.md)
 - [Scripts in the gateway](gateway-scripts.md)
 - [WATCH of an absent key](watch-of-an-absent-key.md)
@@ -150,6 +157,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 ## Operations
 
 - [Format 4, and an upgrade that does not stop the game](format-4-and-the-rolling-upgrade.md)
+- [Dropping the code for older releases](dropping-older-releases.md)
 - [When a command is done](commands-and-revisions.md)
 - [Calling etcd from a side thread](etcd-client.md)
 - [etcd's names, TLS and logins](etcd-names-and-logins.md)
@@ -167,6 +175,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Checking every answer without paying for it](benchmark-check.md)
 - [Partitions without root](partitions-by-relay.md)
 - [A quick CI in which every test counts](quick-ci.md)
+- [Taking luck out of the simulator's tests](luck-in-ci.md)
 - [Scripts of fixed bugs on a starved machine](scripts-on-a-starved-machine.md)
 - [Set-ups of scripts that depended on chance](chancy-set-ups.md)
 - [The test of a drain on a crowded core](drain-test-on-one-core.md)
@@ -175,3 +184,4 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Failures among the seeds from 4,000,000](seeds-from-4000000.md)
 - [Bugs found on real processes](bugs-real-processes.md)
 - [Bugs found by reading the code](bugs-review.md)
+- [Leads that were tried](leads-tried.md)
