@@ -410,7 +410,7 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.
   const Args args = words.from(1);
-  const bool is_copied = is_queued(command) || command.join == Join::kNone || Window::is_whole(command, args);
+  const bool is_copied = is_queued(command) || command.join == Join::kNone || window_.is_whole(command, args);
   const size_t bytes = is_copied ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
   if (!ledger_.is_in_turn() && !is_queued(command))
@@ -472,7 +472,7 @@ void Connection::note_refused(Bytes error, const Envelope& envelope) {
     if (command->on_refused != nullptr) command->on_refused(args, session_);
     if (session_.multi.open && error.starts_with("UNAVAILABLE")) guard_.note_queued(*command, args);
   }
-  session_.multi.spoil(error.starts_with("UNAVAILABLE"));
+  session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
 }
 
 bool Connection::refuse(Bytes error, const Envelope& envelope) {

@@ -16,10 +16,10 @@ void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& o
   const gateway::Envelope envelope(owned.view());
   try {
     const gateway::Command& command = gateway::resolve(envelope, false);
-    TESSERA_CHECK(!envelope.id || command.stride(envelope.words.from(1)) == envelope.words.size() - 1,
-                  "a request id was given to several keys");
-    if (!command.on_keys()) return;
     const gateway::Args args = envelope.words.from(1);
+    TESSERA_CHECK(!envelope.id || command.keys_in(args).size() <= TESSERA_MAX_TRANSACTION_KEYS,
+                  "a request id was given to more keys than a transaction holds");
+    if (!command.on_each_key()) return;
     apply(command, args.from(0, command.stride(args)), cell, reply);
   } catch (const gateway::Refusal& refusal) {
     reply.error(refusal.what());

@@ -80,6 +80,13 @@ TEST_F(Abandoned, AnMsetThatIsStuckOnAnotherKeyGivesWayToARead) {
   EXPECT_EQ(reader("GET a"), kNull);
 }
 
+TEST_F(Abandoned, ACopyTakesNothingThatIsLaterWrittenToItsSource) {
+  gateway.connect()("SET a 1");
+  abandon("COPY a stuck:b\r\n", 20ms);
+  expect_a_later_write_to_stay("a");
+  EXPECT_EQ(gateway.connect()("GET stuck:b"), bulk("1"));
+}
+
 TEST_F(Abandoned, AFlushRemovesNoLaterWrite) {
   // With "growing", the flush has a second page, which begins again.
   for (const char* line : {"SET release 1", "MSET a 1 stuck:a 1", "DEL release", "SET growing 1"})
@@ -168,6 +175,15 @@ TEST_F(UnseenClose, AnMsetThatIsStuckOnAnotherKeyGivesWay) {
   release_the_store();
   EXPECT_THAT(first.reply(), is_error("UNAVAILABLE"));
   EXPECT_EQ(later("MGET a held:b"), "*2\r\n" + bulk("100") + kNull);
+}
+
+TEST_F(UnseenClose, AnExecThatIsStuckOnAKeyThatItReadsGivesWay) {
+  for (const char* line : {"MULTI", "INCR a", "GET held:b"}) first(line);
+  time_out_on("EXEC");
+  EXPECT_EQ(later("SET a 100"), kOk);
+  release_the_store();
+  EXPECT_THAT(first.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
 TEST_F(UnseenClose, ALongMsetLetsGoOfTheKeysThatItHasWritten) {

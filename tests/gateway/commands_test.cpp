@@ -143,7 +143,7 @@ TEST_F(Commands, ARefusedEditChangesNothing) {
   redis("SET k 9223372036854775807");
   for (const std::string edit :
        {"INCR k", "DECRBY k -9223372036854775808", "INCRBYFLOAT k inf", "SETRANGE k 4194304 x",
-        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "MSETNX a 1 b 2", "LPUSH k x"}) {
+        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "LPUSH k x"}) {
     EXPECT_THAT(redis(edit), is_error("ERR")) << edit;
   }
   EXPECT_EQ(redis("GETRANGE k -3 99"), bulk("807"));
@@ -240,10 +240,8 @@ TEST_F(Commands, ATransactionThatCannotKeepItsMeaningDoesNotRun) {
   using Script = std::vector<std::string>;
   for (const Script& script :
        {Script{"WATCH " + std::string(1025, 'k'), "MULTI", "SET k 1"},
-        Script{"MULTI", "SET k 1", "MULTI again"}, Script{"MULTI", "SET k 1", "SET j 1"},
-        Script{"WATCH ''", "MULTI", "SET k 1"}, Script{"WATCH k", "WATCH j", "MULTI", "SET k 1"},
-        Script{"WATCH k j", "MULTI", "SET k 1"}, Script{"MULTI", "SET k 1", "DEL k j"},
-        Script{"MULTI", "SET k 1", "FLUSHALL"}, Script{"MULTI", "SET k 1", "NONSENSE"}}) {
+        Script{"MULTI", "SET k 1", "MULTI again"}, Script{"MULTI", "SET k 1", "FLUSHALL"},
+        Script{"MULTI", "SET k 1", "NONSENSE"}}) {
     for (const std::string& line : script) EXPECT_THAT(redis(line), AnyOf(kOk, kQueued, is_error("ERR")));
     EXPECT_THAT(redis("EXEC"), is_error("EXECABORT")) << testing::PrintToString(script);
     EXPECT_EQ(redis("EXISTS k j"), integer(0));

@@ -20,6 +20,7 @@ struct Example {
 };
 
 constexpr const char* kRaising = "return redis.call('INCR', KEYS[1])";
+constexpr const char* kTrading = "redis.call('DECR', KEYS[1]) return redis.call('INCR', KEYS[2])";
 constexpr const char* kReading = "return redis.call('GET', KEYS[1])";
 
 std::vector<Example> examples() {
@@ -69,12 +70,26 @@ std::vector<Example> examples() {
       {{"MULTI", "GET $a", "SET $a 1", "EXEC"}, "a", kRefused},
       {{"MULTI", "INCR $a", "ONCE id EXEC"}, "a"},
       {{"WATCH $a", "MULTI", "SET $a 1", "EXEC"}, "a", kRefused},
+      {{"MSETNX $x 1 $y 1"}, "xy", kRefused},
+      {{"RENAME $a $b"}, "ab", kRefused},
+      {{"RENAMENX $a $x"}, "ax", kRefused},
+      {{"COPY $a $x"}, "x", kRefused},
+      {{"ONCE id MSET $a 1 $x 1"}, "ax"},
+      {{"ONCE id DEL $a $b"}, "ab"},
+      {{"EVAL " + quoted(kTrading) + " 2 $a $x"}, "ax", kRefused},
+      {{"MULTI", "SET $a 1", "SETEX $x 1000 1", "EXEC"}, "ax"},
+      {{"MULTI", "SET $a 1", "EXPIRE $b 1000", "EXEC"}, "ab"},
+      {{"MULTI", "GET $b", "DECR $a", "INCR $x", "EXEC"}, "ax", kRefused},
+      {{"MULTI", "GET $b", "DECR $a", "INCR $x", "ONCE id EXEC"}, "ax"},
+      {{"WATCH $a $y", "MULTI", "SET $b 1", "SET $x 1", "EXEC"}, "bx", kRefused},
       {{"FLUSHALL"}, "ab"},
       {{"FLUSHDB"}, "ab"},
 
       {{"EVAL_RO " + quoted(kReading) + " 1 $a"}},
       {{"EVALSHA_RO " + sha1_of(kReading) + " 1 $a"}},
       {{"WATCH $a", "MULTI", "GET $a", "EXEC"}},
+      {{"WATCH $a $x", "MULTI", "GET $b", "EXEC"}},
+      {{"MULTI", "GET $a", "GET $b", "EXEC"}},
       {{"WATCH $x", "UNWATCH"}},
       {{"MULTI", "SET $a 1", "DISCARD"}},
       {{"GET $a", "STRLEN $a", "GETRANGE $a 0 1", "SUBSTR $a 0 1", "TYPE $a", "MGET $a $b", "EXISTS $a $b"}},

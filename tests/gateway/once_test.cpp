@@ -76,10 +76,9 @@ TEST_F(Once, EachCommandOfAPipelineHasItsOwnId) {
 
 TEST_F(Once, WhatCannotKeepThePromiseIsRefused) {
   redis("MSET a 1 b 1");
-  for (const std::string line :
-       {"ONCE", "ONCE x", "ONCE x INCR", "ONCE x NONSENSE a", "ONCE '' INCR a", "ONCE x MSET a 2 b 2",
-        "ONCE x DEL a b", "ONCE x FLUSHALL", "ONCE x PING", "ONCE x ONCE y INCR a", "ONCE x EXEC",
-        "EVAL \"redis.call('once', 'x', 'incr', 'a')\" 1 a"}) {
+  for (const std::string line : {"ONCE", "ONCE x", "ONCE x INCR", "ONCE x NONSENSE a", "ONCE '' INCR a",
+                                 "ONCE x FLUSHALL", "ONCE x PING", "ONCE x ONCE y INCR a", "ONCE x EXEC",
+                                 "EVAL \"redis.call('once', 'x', 'incr', 'a')\" 1 a"}) {
     EXPECT_THAT(redis(line), is_error("ERR")) << line;
   }
   EXPECT_THAT(redis("ONCE " + std::string(257, 'i') + " INCR a"), is_error("ERR a request id has 1 to 256"));

@@ -117,12 +117,12 @@ TEST_F(Scripts, ReachNothingOfTheMachineOrOfOtherScripts) {
   }
 }
 
-TEST_F(Scripts, ASecondKeyIsRefusedAndNothingIsApplied) {
-  EXPECT_THAT(redis("EVAL 'return 1' 2 a b"), is_error("ERR a script takes one key"));
+TEST_F(Scripts, AKeyThatIsNotInKeysIsRefusedAndNothingIsApplied) {
   EXPECT_EQ(redis("EVAL 'return #KEYS' 2 a a"), integer(2));
-  for (const std::string call : {"'get', 'b'", "'del', 'a', 'b'", "'mset', 'a', 1, 'b', 2"}) {
+  for (const std::string call :
+       {"'get', 'b'", "'del', 'a', 'b'", "'mset', 'a', 1, 'b', 2", "'rename', 'a', 'b'"}) {
     EXPECT_THAT(eval("redis.call('set', 'a', 1); pcall(redis.pcall, " + call + "); return 1"),
-                is_error("ERR a script may use only the one key"));
+                is_error("ERR a script may use only the keys"));
   }
   EXPECT_THAT(redis.call({"EVAL", "return redis.call('incr', 'a')", "0"}),
               is_error("ERR a script may use only"));
@@ -140,9 +140,6 @@ TEST_F(Scripts, KeepTheirPlaceInAPipelineAndInATransaction) {
   for (const std::string reply : {":1", ":2", "$1\r\n2", "$1\r\n2", "$1\r\n7", "+OK", "+QUEUED", "+QUEUED",
                                   "+QUEUED", "*3\r\n:3\r\n:4\r\n$1\r\n7"})
     EXPECT_EQ(redis.reply(), reply + "\r\n");
-  for (const std::string line : {"MULTI", "INCR n"}) redis(line);
-  EXPECT_THAT(eval("return 1"), is_error("ERR a transaction takes one key"));
-  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
 }
 
 TEST_F(Scripts, TimeStandsStill) {

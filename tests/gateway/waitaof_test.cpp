@@ -81,8 +81,11 @@ TEST_F(GatewayOnCluster, ConfirmsNothingAfterALossUntilEachArchivedWriteHasBeenR
   write("SET item:synced sword");
   ASSERT_TRUE(is_confirmed(redis));
   const std::array purchases{"SET item:ann shield", "ONCE order-1 INCR item:gold",
-                             "ONCE order-2 INCR item:gold", "MSET item:bo bow item:cy axe"};
+                             "ONCE order-2 INCR item:gold", "MSET item:bo bow item:cy axe",
+                             "ONCE order-3 MSETNX item:di 1 item:ed 2"};
   write("SET match:1 state");
+  EXPECT_THAT(redis("RENAME match:1 item:match"),
+              testing::StartsWith("-ERR a transaction may not change both"));
   for (const char* purchase : purchases) write(purchase);
 
   lose_everything(cluster);

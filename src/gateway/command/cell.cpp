@@ -50,6 +50,13 @@ void Cell::own_value() {
   }
 }
 
+void Cell::copy_from(const Cell& source) {
+  point_at(source.value_);
+  borrowed_ = source.borrowed_;
+  owned_ = source.owned_;
+  expires_at_ms_ = source.expires_at_ms_;
+}
+
 void Cell::expire_at(int64_t when_ms) {
   expires_at_ms_ = when_ms;
   changed_ = true;

@@ -31,6 +31,9 @@ class Cell {
   // Copies what the cell was given to point at, which need then last no longer.
   void own_value();
 
+  // Takes the value and the expiry of a key that is present.
+  void copy_from(const Cell& source);
+
   // A time that had surely passed when the store was asked hides the key from later commands. But only the
   // store decides that a value has expired: it knows when the change takes effect, and which clocks to trust.
   void expire_at(int64_t when_ms);

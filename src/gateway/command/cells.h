@@ -48,9 +48,9 @@ class Cells {
   const Contents& contents() const { return cells_; }
   void restore(Contents earlier) { cells_ = std::move(earlier); }
 
-  // Throws a Shortage if the cells have outgrown the gateway's memory.
-  void check_memory() {
-    size_t bytes = loaded_bytes_;
+  // Throws a Shortage if the cells, and so many more bytes, have outgrown the gateway's memory.
+  void check_memory(size_t more_bytes = 0) {
+    size_t bytes = loaded_bytes_ + more_bytes;
     for (const Cell& cell : cells_) bytes += cell.held_bytes();
     if (!charge_.ask(bytes)) throw Shortage();
   }

@@ -16,8 +16,12 @@ KeyList Command::find_keys(Args args) const {
   const size_t read_only = has(kWrites) ? 0 : SIZE_MAX;
   if (is_script()) return {keys_of_script(args), 1, read_only};
   if (!on_keys()) return {};
-  if (join == Join::kOk && args.size() % 2 != 0) throw wrong_arity(name);
-  return {args, join == Join::kOk ? 2U : 1U, read_only};
+  if (join == Join::kOk || (!on_each_key() && layout == Layout::kPairs)) {
+    if (args.size() % 2 != 0) throw wrong_arity(name);
+    return {args, 2, read_only};
+  }
+  if (on_each_key()) return {args, 1, read_only};
+  return {args.from(0, 2), 1, layout == Layout::kSourceAndTarget ? 1 : read_only};
 }
 
 Args keys_of_script(Args args) {
@@ -31,8 +35,8 @@ Args keys_of_script(Args args) {
 const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
-    for (const auto family : {string_commands(), expiry_commands(), keyspace_commands(), multi_commands(),
-                              script_commands(), once_commands(), handshake_commands()}) {
+    for (const auto family : {string_commands(), move_commands(), expiry_commands(), keyspace_commands(),
+                              multi_commands(), script_commands(), once_commands(), handshake_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;
@@ -58,11 +62,8 @@ const Command& resolve(Args words) {
   if (command == nullptr) throw Refusal("ERR unknown command '" + excerpt(words[0]) + "'");
   if (!command->takes(words.size())) throw wrong_arity(command->name);
   const KeyList keys = command->keys_in(words.from(1));
-  for (size_t i = 0; i < keys.size(); ++i) {
-    check_key(keys[i]);
-    if (command->is_script() && keys[i] != keys[0])
-      throw Refusal("ERR a script takes one key: Tessera cannot change several keys atomically");
-  }
+  for (size_t i = 0; i < keys.size(); ++i) check_key(keys[i]);
+  if (command->join == Join::kNone) check_key_count(keys);
   return *command;
 }
 
@@ -70,6 +71,10 @@ void check_key(Bytes key) {
   if (key.size() > TESSERA_MAX_KEY_BYTES) {
     throw Lack("ERR a key may have at most " + std::to_string(TESSERA_MAX_KEY_BYTES) + " bytes");
   }
+}
+
+void check_key_count(const KeyList& keys) {
+  if (keys.size() > TESSERA_MAX_TRANSACTION_KEYS) throw Lack(kTooManyKeys);
 }
 
 Refusal wrong_arity(Bytes name) {
@@ -108,6 +113,7 @@ void apply_whole(const Call& call, Cells& cells, Session& session, Reply& reply)
 void run_whole(const Call& call, Cells& cells, Session& session, Reply& reply) {
   const auto& [command, args] = call;
   if (const Script* run = std::get_if<Script>(&command->run)) return (*run)(args, cells, session, reply);
+  if (const OnCells* run = std::get_if<OnCells>(&command->run)) return (*run)(args, cells, reply);
   if (const Local* run = std::get_if<Local>(&command->run)) return (*run)(args, session, reply);
   const Join join = command->join;
   const size_t stride = command->stride(args);

@@ -14,9 +14,10 @@ namespace tessera::gateway {
 
 struct Session;
 
-// The kinds of command. None is given the command's name among its `args`. The first two run again after each
-// conflict, so they must change nothing but the cells.
+// The kinds of command. None is given the command's name among its `args`. The first three run again after
+// each conflict, so they must change nothing but the cells.
 using OnCell = void (*)(Args args, Cell& cell, Reply& reply);
+using OnCells = void (*)(Args args, Cells& cells, Reply& reply);
 using Script = void (*)(Args args, Cells& cells, Session& session, Reply& reply);
 // These start when all earlier commands have been answered, and hold back later ones. A job may throw only
 // before it returns its task.
@@ -29,6 +30,13 @@ enum class Join : uint8_t {
   kArray,  // Of the replies.
   kCount,  // Of the keys that were present.
   kOk,     // It takes pairs of a key and a value.
+};
+
+// Where a command that runs on all its keys at once has them.
+enum class Layout : uint8_t {
+  kFirstTwo,
+  kSourceAndTarget,  // It only reads the first.
+  kPairs,            // Of a key and a value.
 };
 
 // The keys among a command's arguments. Those that it only reads come first.
@@ -67,7 +75,7 @@ struct Command {
 
   Bytes name;
   int arity;  // As COMMAND reports it: words with the name, and negative for "at least".
-  std::variant<OnCell, Script, Local, Job> run;
+  std::variant<OnCell, OnCells, Script, Local, Job> run;
   unsigned flags = 0;
   Join join = Join::kNone;
 
@@ -79,13 +87,15 @@ struct Command {
   void (*on_refused)(Args args, Session& session) = nullptr;
   // Whether these arguments make it a claim, at that time, although it lacks kClaims.
   bool (*claims_with)(Args args, int64_t now_ms) = nullptr;
+  Layout layout = Layout::kFirstTwo;  // Only of an OnCells.
 
   bool has(Flags flag) const { return (flags & flag) != 0; }
   bool takes(size_t words) const {
     return arity < 0 ? std::cmp_greater_equal(words, -arity) : std::cmp_equal(words, arity);
   }
-  bool on_keys() const { return std::holds_alternative<OnCell>(run); }
-  bool has_one_key() const { return std::holds_alternative<OnCell>(run) && join == Join::kNone; }
+  bool on_keys() const { return on_each_key() || std::holds_alternative<OnCells>(run); }
+  bool on_each_key() const { return std::holds_alternative<OnCell>(run); }
+  bool has_one_key() const { return on_each_key() && join == Join::kNone; }
   bool is_script() const { return std::holds_alternative<Script>(run); }
   // The number of arguments must be right. Throws a Refusal if they count their keys wrongly.
   KeyList keys_in(Args args) const {
@@ -106,6 +116,9 @@ constexpr Command reads(Bytes name, int arity, OnCell run, Join join = Join::kNo
   return {name, arity, run, 0, join};
 }
 constexpr Command writes(Bytes name, int arity, OnCell run) { return {name, arity, run, Command::kWrites}; }
+constexpr Command relates(Bytes name, int arity, OnCells run, Layout layout, unsigned flags) {
+  return {.name = name, .arity = arity, .run = run, .flags = flags, .layout = layout};
+}
 constexpr Command claims(Command command) {
   command.flags |= Command::kClaims;
   return command;
@@ -119,6 +132,7 @@ constexpr Command accumulates(Bytes name, int arity, OnCell run) {
 }
 
 std::span<const Command> string_commands();
+std::span<const Command> move_commands();
 std::span<const Command> expiry_commands();
 std::span<const Command> keyspace_commands();
 std::span<const Command> multi_commands();
@@ -143,11 +157,13 @@ Args keys_of_script(Args args);
 // Whether the command names a script by a SHA-1 that the gateway does not know.
 bool lacks_script(const Command& command, Args args, const Session& session);
 
-// Finds the command that `words` name, and checks their number and the size of each key.
+// Finds the command that `words` name, and checks their number, and the number and sizes of the keys.
 const Command& resolve(Args words);
 // It also checks the request id, and that the command can have one.
 const Command& resolve(const Envelope& envelope, bool in_multi);
 void check_key(Bytes key);
+// For a command that cannot go key by key.
+void check_key_count(const KeyList& keys);
 Refusal wrong_arity(Bytes name);
 Refusal unknown_subcommand(Bytes command, Args args);
 int64_t integer_argument(Bytes word);

@@ -157,8 +157,10 @@ void describe(const Command* command, Reply& reply) {
   // The first key's position, the last's, and the step.
   const int first = on_keys ? 1 : 0;
   reply.integer(first);
-  reply.integer(command->join == Join::kNone ? first : -1);
-  reply.integer(command->join == Join::kOk ? 2 : first);
+  const bool relates = on_keys && !command->on_each_key();
+  const bool has_pairs = command->join == Join::kOk || (relates && command->layout == Layout::kPairs);
+  reply.integer(command->join != Join::kNone || has_pairs ? -1 : relates ? 2 : first);
+  reply.integer(has_pairs ? 2 : first);
   // Access categories, tips, key specifications and subcommands.
   for (int i = 0; i < 4; ++i) reply.array(0);
 }

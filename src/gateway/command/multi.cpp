@@ -13,9 +13,6 @@ constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 // A mark takes a slot of the index for this long, and its end aborts the transactions that rest on it.
 constexpr std::chrono::seconds kMarkLife{60};
 
-constexpr const char* kOneKey =
-    "ERR a transaction takes one key: Tessera cannot change several keys atomically";
-
 Task<> execute(Multi multi, Session& session) {
   Batch batch;
   batch.reset(session, multi.footprint());
@@ -24,15 +21,19 @@ Task<> execute(Multi multi, Session& session) {
   session.scripts.begin_exec();
   co_await Solo::run(batch, session);
   session.scripts.end_exec(failed(batch.status()) || batch.repeated());
-  if (failed(batch.status())) session.multi.interrupt(multi.watch);
   batch.retire(session.output);
+  // One that the store takes for invalid would fail again, and with it any that came to inherit its watch.
+  if (failed(batch.status()) && !batch.is_unfit()) session.multi.keep_watch_of(std::move(multi));
 }
 
 Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
   if (!session.multi.open) throw Refusal("ERR EXEC without MULTI");
   Multi multi = std::exchange(session.multi, {});
+  if (multi.watch.left_over && !multi.watch.versions.empty() &&
+      multi.watch.left_over->is_foreign_to(multi.keys))
+    multi.watch = {};
   if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session);
-  if (multi.interrupted) session.multi.interrupt(multi.watch);
+  if (multi.interrupted) session.multi.keep_watch_of(std::move(multi));
   throw Refusal("EXECABORT Transaction discarded because of previous errors.");
 }
 
@@ -53,11 +54,10 @@ void discard_refused(Args args, Session& session) {
 }
 
 void exec_refused(Args /*args*/, Session& session) {
-  if (session.multi.open) session.multi.interrupt(session.multi.watch);
+  if (session.multi.open) session.multi.keep_watch_of(std::exchange(session.multi, {}));
 }
 
-Task<> note_version(std::string key, Session& session, Reply& reply) {
-  if (!session.multi.watch.versions.empty()) co_return reply.ok();
+Task<> note_version(Bytes key, Session& session, std::string& error) {
   tessera_result result = co_await session.channel.ask(Request::get(key));
   // Without a mark, a key that is created and deleted again would leave no trace.
   if (result.status == TESSERA_ABSENT) result = co_await session.channel.ask(Request::mark(key, kMarkLife));
@@ -66,12 +66,21 @@ Task<> note_version(std::string key, Session& session, Reply& reply) {
     session.channel.shed();
   }
   if (failed(result.status)) {
-    fail_watch({}, session);
-    co_return reply.error(error_for(result));
+    if (error.empty()) error = error_for(result);
+    co_return;
   }
   session.multi.watch.keys.add(key);
   session.multi.watch.versions.push_back(result.version);
-  reply.ok();
+}
+
+Task<> note_versions(OwnedArgs keys, Session& session, Reply& reply) {
+  std::string error;
+  TaskGroup readers(session.channel.env());
+  for (size_t i = 0; i < keys.view().size(); ++i) readers.spawn(note_version(keys.view()[i], session, error));
+  co_await readers.join();
+  if (error.empty()) co_return reply.ok();
+  fail_watch({}, session);
+  reply.error(error);
 }
 
 // As in Redis, neither this nor a nested MULTI spoils the transaction.
@@ -81,12 +90,13 @@ Task<> watch(Args args, Session& session, Reply& reply) {
   if (session.multi.open) return refuse_late_watch(reply);
   Watch& watch = session.multi.watch;
   if (watch.left_over) watch = {};
-  check_key(args[0]);
+  for (size_t i = 0; i < args.size(); ++i) check_key(args[i]);
+  if (!session.multi.keys.add({args, 1, args.size()})) throw Refusal(kTooManyKeys);
+  OwnedArgs fresh;
   for (size_t i = 0; i < args.size(); ++i) {
-    if (args[i] != args[0] || (!watch.versions.empty() && watch.keys.view()[0] != args[i]))
-      throw Refusal(kOneKey);
+    if (!watch.keys.view().contains(args[i]) && !fresh.view().contains(args[i])) fresh.add(args[i]);
   }
-  return note_version(std::string(args[0]), session, reply);
+  return note_versions(std::move(fresh), session, reply);
 }
 
 void unwatch(Args /*args*/, Session& session, Reply& reply) {
@@ -123,15 +133,38 @@ constexpr auto kCommands = std::to_array<Command>({
 
 }  // namespace
 
-void Multi::spoil(bool temporary) {
-  spoiled |= open;
-  interrupted |= open && temporary;
+bool KeySet::add(const KeyList& keys) {
+  bool fits = keys.size() <= TESSERA_MAX_TRANSACTION_KEYS;
+  for (size_t i = 0; fits && i < keys.size(); ++i) {
+    const size_t hash = std::hash<Bytes>()(keys[i]);
+    fits = hashes_.size() < TESSERA_MAX_TRANSACTION_KEYS || hashes_.contains(hash);
+    if (fits) hashes_.insert(hash);
+  }
+  is_open_ |= !fits;
+  return fits;
 }
 
-void Multi::interrupt(Watch guard) {
+bool KeySet::is_foreign_to(const KeySet& other) const {
+  return !is_open_ && !other.is_open_ && !other.hashes_.empty() &&
+         std::ranges::none_of(other.hashes_, [this](size_t hash) { return hashes_.contains(hash); });
+}
+
+void Multi::spoil(Args words, bool temporary) {
+  spoiled |= open;
+  if (!open || !temporary) return;
+  interrupted = true;
+  if (words.empty()) return keys.leave_open();
+  try {
+    keys.add(resolve(words).keys_in(words.from(1)));
+  } catch (const Refusal&) {
+    keys.leave_open();
+  }
+}
+
+void Multi::keep_watch_of(Multi ended) {
   clear();
-  watch = std::move(guard);
-  watch.left_over = true;
+  watch = std::move(ended.watch);
+  if (!watch.left_over) watch.left_over = std::move(ended.keys);
 }
 
 Footprint Multi::footprint() const {
@@ -145,16 +178,7 @@ void Multi::queue(const Command& command, Args args) {
   if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
     throw Refusal("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
-  if (const KeyList named = command.keys_in(args); !named.empty()) {
-    if (command.stride(args) != args.size()) throw Refusal("ERR a command inside MULTI takes one key");
-    const bool is_watching_another = !watch.versions.empty() && watch.keys.view()[0] != named[0];
-    if (is_watching_another && watch.left_over) {
-      watch = {};
-    } else if (is_watching_another || (key && *key != named[0])) {
-      throw Refusal(kOneKey);
-    }
-    key = named[0];
-  }
+  if (!keys.add(command.keys_in(args))) throw Refusal(kTooManyKeys);
   if (spoiled) return;
   queued.add(command, args);
   if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {

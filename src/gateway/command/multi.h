@@ -1,31 +1,46 @@
 // What a connection remembers between WATCH, MULTI and EXEC.
 #pragma once
 
-#include <optional>
+#include <set>
 
 #include "gateway/command/command_list.h"
 #include "gateway/command/footprint.h"
 
 namespace tessera::gateway {
 
+// The keys that a transaction watches or names, by their hashes.
+class KeySet {
+ public:
+  // Returns false if no transaction can hold them all.
+  bool add(const KeyList& keys);
+  // Some of them are not known.
+  void leave_open() { is_open_ = true; }
+  bool is_foreign_to(const KeySet& other) const;
+
+ private:
+  std::set<size_t> hashes_;
+  bool is_open_ = false;
+};
+
 struct Watch {
   OwnedArgs keys;                         // Of the WATCHes that have succeeded.
   std::vector<tessera_version> versions;  // Of each key's value, or of its mark if it was absent.
   bool failed = false;                    // A WATCH has failed, so EXEC must not run.
   // Its EXEC has failed, and may be sent again. A pooled connection may go on to other work instead, so a new
-  // WATCH, or a transaction on another key, drops it.
-  bool left_over = false;
+  // WATCH drops it, and so does a transaction that has none of these keys.
+  std::optional<KeySet> left_over;
 };
 
 struct Multi {
   // Throws a Refusal, after which the caller must call spoil().
   void queue(const Command& command, Args args);
-  // A command has been refused. `temporary` means that its client may send the transaction again.
-  void spoil(bool temporary);
+  // A command has been refused. `temporary` means that its client may send the transaction again. It has no
+  // words if it was too large to be read.
+  void spoil(Args words, bool temporary);
   // Ends the transaction and the watch. An assignment would leave the strings their memory.
   void clear() { std::exchange(*this, {}); }
-  // Ends the transaction, and keeps its guard for the next attempt.
-  void interrupt(Watch guard);
+  // Keeps the watch of a transaction that has ended for its next attempt.
+  void keep_watch_of(Multi ended);
   // That of an EXEC.
   Footprint footprint() const;
   // Of a command that is not queued.
@@ -34,13 +49,13 @@ struct Multi {
   }
   // A watch that is left over counts, because its transaction would run unguarded on another connection.
   bool is_under_way() const { return open || !watch.versions.empty(); }
-  size_t held_bytes() const { return queued.bytes(); }
+  size_t held_bytes() const { return queued.bytes() + watch.keys.bytes(); }
 
   Watch watch;
   bool open = false;
-  bool spoiled = false;            // A command was refused inside MULTI, so EXEC must not run.
-  bool interrupted = false;        // That refusal was temporary.
-  std::optional<std::string> key;  // Of the queued commands.
+  bool spoiled = false;      // A command was refused inside MULTI, so EXEC must not run.
+  bool interrupted = false;  // That refusal was temporary.
+  KeySet keys;
   CommandList queued;
 };
 

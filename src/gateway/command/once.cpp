@@ -7,7 +7,7 @@
 namespace tessera::gateway {
 namespace {
 
-constexpr const char* kNotForOnce = "ERR ONCE takes a command on one key, a script or EXEC";
+constexpr const char* kNotForOnce = "ERR ONCE takes a command on keys, a script or EXEC";
 
 // The connection opens each envelope, and resolve() refuses a second one inside it. The entry is for COMMAND,
 // and for an envelope that is too short.
@@ -30,10 +30,9 @@ const Command& resolve(const Envelope& envelope, bool in_multi) {
     throw Refusal("ERR a request id has 1 to " + std::to_string(TESSERA_MAX_REQUEST_ID_BYTES) + " bytes");
   if (command.name == "exec") return command;
   if (in_multi) throw Refusal("ERR ONCE goes around EXEC, and not around a command inside MULTI");
-  // Each key has its own ids, so the repeat of a command that had changed only some would change the others.
-  const Args args = envelope.words.from(1);
-  if (!(command.on_keys() || command.is_script()) || command.stride(args) != args.size())
-    throw Refusal(kNotForOnce);
+  if (!command.on_keys() && !command.is_script()) throw Refusal(kNotForOnce);
+  // One key remembers the id, so all must change together.
+  check_key_count(command.keys_in(envelope.words.from(1)));
   return command;
 }
 

@@ -34,6 +34,7 @@ class Shortage : public Overrun {
 
 constexpr const char* kSyntaxError = "ERR syntax error";
 constexpr const char* kValueTooLarge = "ERR string exceeds maximum allowed size";
+constexpr const char* kTooManyKeys = "ERR at most 128 keys can be used at one instant";
 constexpr size_t kMaxReplyBytes = 64 * kMiB;
 constexpr const char* kReplyTooLarge = "ERR the reply would exceed 64 MiB";
 

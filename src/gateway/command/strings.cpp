@@ -144,10 +144,12 @@ void setnx(Args args, Cell& cell, Reply& reply) {
   if (!cell.present()) cell.point_at(args[1]);
 }
 
-void msetnx(Args args, Cell& cell, Reply& reply) {
-  if (args.size() % 2 != 0) throw wrong_arity("msetnx");
-  if (args.size() > 2) throw Lack("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
-  setnx(args, cell, reply);
+void msetnx(Args args, Cells& cells, Reply& reply) {
+  for (size_t i = 0; i < args.size(); i += 2) {
+    if (cells[args[i]].present()) return reply.integer(0);
+  }
+  for (size_t i = 0; i < args.size(); i += 2) cells[args[i]].point_at(args[i + 1]);
+  reply.integer(1);
 }
 
 void getdel(Args args, Cell& cell, Reply& reply) {
@@ -301,7 +303,7 @@ constexpr auto kCommands = std::to_array<Command>({
     reads("mget", -2, get, Join::kArray),
     reads("exists", -2, exists, Join::kCount),
     assigns<parse_set>("mset", -3, Join::kOk),
-    claims(writes("msetnx", -3, msetnx)),
+    claims(relates("msetnx", -3, msetnx, Layout::kPairs, Command::kWrites)),
     deletes("del"),
     deletes("unlink"),
 });

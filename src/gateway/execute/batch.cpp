@@ -8,6 +8,10 @@ namespace {
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
 
+// The library counts none of what a function writes. It copies that into steps and intents, and reads and
+// writes those again to tidy up, which goes on beside the connection's next transaction.
+constexpr size_t kCopiesOfATransaction = 4;
+
 size_t value_bytes(Cells::Items items) {
   size_t bytes = 0;
   for (const tessera_item* item : items) bytes += item->value.size;
@@ -177,7 +181,7 @@ void Batch::run_commands(Cells::Items items) {
   if (form_ == Form::kExec) reply.array(footprint_.parts().size());
   session_->interpreter.renew_budget();
   for (const auto& [call, keys] : footprint_.parts()) {
-    if (form_ == Form::kOneKey && call.command->on_keys()) {
+    if (form_ == Form::kOneKey && call.command->on_each_key()) {
       apply(*call.command, call.args, cells_.at(0), reply);
     } else {
       apply_whole(call, cells_, *session_, reply);
@@ -196,8 +200,9 @@ void Batch::store(Cells::Items items) {
     if (items[i]->action != TESSERA_KEEP) changed_key_ = key(i);
     if (items[i]->action == TESSERA_WRITE) bytes += items[i]->value.size;
   }
-  if (changed_key_ && items.size() > 1 && bytes > kMaxTransactionBytes)
-    throw Overrun(std::string("ERR ") + kTooLarge);
+  if (!changed_key_ || items.size() == 1) return;
+  if (bytes > kMaxTransactionBytes) throw Overrun(std::string("ERR ") + kTooLarge);
+  cells_.check_memory(kCopiesOfATransaction * bytes);
 }
 
 void Batch::run_on_answer(const tessera_result& result) {

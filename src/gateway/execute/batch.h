@@ -40,6 +40,8 @@ class Batch {
   // Whether its request id had been spent or declined. The reply then says only that.
   bool repeated() const { return repeated_; }
   bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
+  // Whether the store cannot take its keys together, whatever its commands do with them.
+  bool is_unfit() const { return status_ == TESSERA_INVALID && gave_up_ == TESSERA_OK; }
   // Whether no transaction could hold its command's keys, and the command does as well on each by itself.
   bool may_go_key_by_key() const;
   Bytes replies() const { return replies_; }

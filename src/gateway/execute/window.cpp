@@ -60,9 +60,9 @@ bool Window::has_room() const {
          command_bytes_ + reply_bytes_ + fetching_ * expected_value_bytes_ < kWindowBytes;
 }
 
-bool Window::is_whole(const Command& command, Args args) {
+bool Window::is_whole(const Command& command, Args args) const {
   const size_t keys = command.keys_in(args).size();
-  if (keys <= 1 || command.join == Join::kNone) return keys > 1;
+  if (keys <= 1 || command.join == Join::kNone || !session_.request_id.empty()) return keys > 1;
   return keys <= TESSERA_MAX_TRANSACTION_KEYS && args.total_bytes() <= Batch::kMaxTransactionBytes;
 }
 

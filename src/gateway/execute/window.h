@@ -80,7 +80,7 @@ class Window {
   Window(Session& session, Timer& wake);
 
   // Whether the command is tried on all its keys at one instant, and not key by key.
-  static bool is_whole(const Command& command, Args args);
+  bool is_whole(const Command& command, Args args) const;
 
   // Starts a command on keys. If it returns false, call it again after the next wake.
   bool start(const Command& command, Args args);

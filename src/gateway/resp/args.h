@@ -23,6 +23,12 @@ class Args {
   size_t size() const { return slices_.size(); }
   bool empty() const { return slices_.empty(); }
   Bytes operator[](size_t index) const { return {base_ + slices_[index].offset, slices_[index].size}; }
+  bool contains(Bytes word) const {
+    for (size_t i = 0; i < size(); ++i) {
+      if ((*this)[i] == word) return true;
+    }
+    return false;
+  }
   size_t total_bytes() const {
     size_t bytes = 0;
     for (const Slice& slice : slices_) bytes += slice.size;

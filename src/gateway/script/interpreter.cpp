@@ -194,12 +194,15 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
     throw Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   const Args args = words.view().from(1);
-  const Args keys = invocation_->keys;
-  if (command.on_keys() && (keys.empty() || args[0] != keys[0] || command.stride(args) != args.size()))
-    throw Overrun("ERR a script may use only the one key that it is given in KEYS, and nothing was applied");
+  const KeyList keys = command.keys_in(args);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!invocation_->keys.contains(keys[i]))
+      throw Lack("ERR a script may use only the keys that it is given in KEYS, and nothing was applied");
+  }
   Cells& cells = invocation_->cells;
   run_whole({&command, args}, cells, invocation_->session, reply);
-  if (command.on_keys()) cells[args[0]].own_value();
+  for (size_t i = 0; i < keys.size(); ++i) cells[keys[i]].own_value();
+  cells.check_memory();
 }
 
 int Interpreter::choose_protocol(lua_State* state) {

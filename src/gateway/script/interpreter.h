@@ -24,7 +24,7 @@ class Interpreter {
   struct Invocation {
     Bytes sha1;
     Bytes source;
-    Args keys;  // They are all the same.
+    Args keys;
     Args arguments;
     bool read_only = false;
     Cells& cells;  // They have those keys.

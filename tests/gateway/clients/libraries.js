@@ -1,9 +1,10 @@
-// libraries.js PORT PASSWORD STOP_FILE: uses redlock and a rate limiter, with their default settings,
+// libraries.js PORT PASSWORD STOP_FILE: uses redlock, Keyv and a rate limiter, with their default settings,
 // until the file appears. It checks every answer.
 const assert = require("node:assert/strict");
 const fs = require("node:fs");
 const Redis = require("ioredis");
 const Redlock = require("redlock");
+const { createKeyv } = require("@keyv/redis");
 const { RateLimiterRedis } = require("rate-limiter-flexible");
 
 const [port, password, stopFile] = process.argv.slice(2);
@@ -11,14 +12,16 @@ const url = `redis://:${password}@127.0.0.1:${port}`;
 const client = new Redis(url);
 const redlock = new Redlock([client]);
 const limiter = new RateLimiterRedis({ storeClient: new Redis(url), points: 3, duration: 3600 });
+const keyv = createKeyv(url);
 
 async function useRedlock(turn) {
   const resource = `js:match:${turn}`;
-  const lock = await (await redlock.lock(resource, 60000)).extend(60000);
+  const arena = `js:arena:${turn}`;
+  const lock = await (await redlock.lock([resource, arena], 60000)).extend(60000);
   await assert.rejects(redlock.lockWithOptions(resource, 1000, { retryCount: 0 }));
-  assert.equal(await client.get(resource), lock.value);
+  assert.deepEqual(await client.mget(resource, arena), [lock.value, lock.value]);
   await lock.unlock();
-  assert.equal(await client.exists(resource), 0);
+  assert.equal(await client.exists(resource, arena), 0);
 }
 
 async function limitRate(turn) {
@@ -29,6 +32,15 @@ async function limitRate(turn) {
   }
 }
 
+// Keyv swallows errors, so only reading back shows that it has stored anything.
+async function cacheMany(turn) {
+  const keys = ["map", "rules", "prices"];
+  await keyv.setMany(keys.map((key) => ({ key, value: turn, ttl: 60000 })));
+  assert.deepEqual(await keyv.getMany(keys), [turn, turn, turn]);
+  await keyv.deleteMany(keys);
+  assert.deepEqual(await keyv.hasMany(keys), [false, false, false]);
+}
+
 async function repeat(step) {
   for (let turn = 1, last = false; !last; turn++) {
     last = fs.existsSync(stopFile);
@@ -36,6 +48,6 @@ async function repeat(step) {
   }
 }
 
-const runs = [useRedlock, limitRate].map(repeat);
+const runs = [useRedlock, limitRate, cacheMany].map(repeat);
 console.log("running");
 Promise.all(runs).then(() => process.exit(0));

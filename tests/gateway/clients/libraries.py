@@ -1,5 +1,5 @@
-"""libraries.py PORT PASSWORD STOP_FILE: uses django-redis, redis-py's lock and a rate limiter, with their
-default settings. It races them on shared keys first, and goes on alone until the file appears."""
+"""libraries.py PORT PASSWORD STOP_FILE: uses django-redis, redis-py's lock and pipeline, and a rate limiter,
+with their default settings. It races them on shared keys first, and goes on alone until the file appears."""
 
 import os
 import sys
@@ -44,4 +44,9 @@ while not last:
     assert cache.incr("hits") == 2000 + turn
     add_under_lock(turn)
     assert [is_allowed(f"player:{turn}") for _ in range(4)] == [True, True, True, False]
+    replies = client.pipeline().incr("py:turn").set("py:last", turn, ex=600).get("py:guarded").execute()
+    assert replies == [turn, True, b"%d" % (100 + turn)]
+    cache.set_many({"map": turn, "rules": turn})
+    assert cache.get_many(["map", "rules"]) == {"map": turn, "rules": turn}
+    assert cache.delete_many(["map", "rules"]) == 2
 assert int(client.get("py:guarded") or 0) == 100 + turn
