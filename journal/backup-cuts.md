@@ -45,4 +45,4 @@ from run to run, and each run with a backup came second. The backup was also mer
 
 A restore announces its number of keys, so that each index is rehashed once, while it is empty. It still inserts through the ordinary write path.
 
-[Benchmarks](../docs/benchmarks.md#backups) has the figures.
+[Benchmarks](figures-before-0.5.md#backups) has the figures.

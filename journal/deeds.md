@@ -71,7 +71,7 @@ A tick that has a conditional write sends one more message, if the standby holds
 
 ## What failed
 
-Four later pairs on an idle machine, in [the benchmarks](../docs/benchmarks.md#cpu-time), show no gain for the main job: 1.36 times Valkey, against 1.39. Its messages fell by a sixth, and its median get rose from 0.97 to 1.22 ms.
+Four later pairs on an idle machine, in [the benchmarks](figures-before-0.5.md#cpu-time), show no gain for the main job: 1.36 times Valkey, against 1.39. Its messages fell by a sixth, and its median get rose from 0.97 to 1.22 ms.
 Those builds also differ by transactions, splits, paced folds and logs that grow, so these may have used up what deeds gain. That has not been taken apart.
 
 On those 32 cores the main job did 200,000, 179,000 and 175,000 operations per CPU-second, in turn with 175,000, 169,000 and 189,000. The first run took 7.7 messages a tick, and the other two took 10.
