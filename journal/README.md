@@ -147,6 +147,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Clients that send a pipeline again](gateway-resent-pipelines.md)
 - [Resent Redis commands: let the caller say](gateway-once.md)
 - [One path for every command in the gateway](gateway-one-path.md)
+- [Several keys in the gateway](gateway-several-keys.md)
 - [The gateway's password, and its flushes](gateway-password-and-flush.md)
 - [Restarting a gateway under load](gateway-restart.md)
 - [Scripts in the gateway](gateway-scripts.md)
