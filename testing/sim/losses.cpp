@@ -94,9 +94,10 @@ void Losses::saw_probe(std::string_view name) {
       if (!server.running()) continue;
       const auto draft = load<DraftWord>(&server.region()[Directory(stored.geometry()).draft(shard)]);
       const auto published = load<EpochWord>(&server.region()[Directory::signs(shard)]);
-      // etcd may have gone on to a later epoch, from a view that the draft had long left behind.
-      if (origin_in(draft).term < stored.origin.term &&
-          (age_of(published) > age_of(stored) || origin_in(draft).revision > stored.origin.revision))
+      // etcd may have gone on to a later epoch, from a view that a published draft had long left behind.
+      const bool was_passed_by = origin_in(draft).revision > stored.origin.revision &&
+                                 published.revision >= origin_in(draft).revision;
+      if (origin_in(draft).term < stored.origin.term && (age_of(published) > age_of(stored) || was_passed_by))
         etcd_was_behind_ = true;
     }
   }

@@ -1,6 +1,7 @@
 #include "sim/run.h"
 
 #include "admin/admin.h"
+#include "client/job.h"
 #include "format/vote_only.h"
 #include "sim/additions.h"
 #include "sim/archives.h"
@@ -149,6 +150,7 @@ class Run {
       ++listed;
       if (victims.contains(server.address)) out.push_back(victims.at(server.address));
     }
+    if (2 * out.size() > listed) read_plain_keys();
     for (; 2 * out.size() > listed; out.pop_back()) {
       cluster_.world.trace(Detail::kEvents, "operator: replace {}", out.back()->role.address);
       if (out.back()->running()) out.back()->crash();
@@ -157,17 +159,37 @@ class Run {
     }
   }
 
-  // Within the ten seconds that a request waits by default.
-  void read_every_key() {
+  ClientProcess& open_reader() {
     ClientProcess& reader = cluster_.add_client({.remembered_keys = 16});
     reader.start();
     cluster_.await("a new client has opened", [&] { return reader.is_open(); }, 10s);
-    const auto expect_answer = [&](const Request& request, const Answer& answer) {
-      if (answer.status <= TESSERA_ABSENT || (answer.status == TESSERA_FULL && plan_.workload.may_fill))
-        return;
-      cluster_.world.fail(fmt::format("after the last crash, {} gives status {}: {}", request.key,
-                                      static_cast<int>(answer.status), answer.message));
-    };
+    return reader;
+  }
+
+  void check_last_answer(const Request& request, const Answer& answer) {
+    if (answer.status <= TESSERA_ABSENT || (answer.status == TESSERA_FULL && plan_.workload.may_fill)) return;
+    cluster_.world.fail(fmt::format("after the last crash, {} gives status {}: {}", request.key,
+                                    static_cast<int>(answer.status), answer.message));
+  }
+
+  // An old key may have an expiry, and so wait for the time. A new one must be written and read without it.
+  void read_plain_keys() {
+    ClientProcess& reader = open_reader();
+    const auto expect_answer = std::bind_front(&Run::check_last_answer, this);
+    for (const std::string& key : cluster_.ledger.keys()) {
+      reader.submit({.key = key}, [this](const Request& request, const Answer& answer) {
+        if (answer.message != kNoTime.message) check_last_answer(request, answer);
+      });
+    }
+    reader.submit({.op = TESSERA_PUT, .key = "plain", .value = "word"}, expect_answer);
+    reader.submit({.key = "plain"}, expect_answer);
+    cluster_.await("every plain key is read", [&] { return reader.in_flight() == 0; });
+  }
+
+  // Within the ten seconds that a request waits by default.
+  void read_every_key() {
+    ClientProcess& reader = open_reader();
+    const auto expect_answer = std::bind_front(&Run::check_last_answer, this);
     for (const std::string& key : cluster_.ledger.keys()) reader.submit({.key = key}, expect_answer);
     trades_.read_every_key(reader);
     additions_.check(reader);
