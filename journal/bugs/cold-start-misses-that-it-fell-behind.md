@@ -8,8 +8,8 @@ Neither loses a synced write.
 
 **Cause.** A cold start goes by the streams that the views in etcd list. With etcd out, only drafts in the servers' memory take a stream off that list. After a split, no stream is listed until the new bases are whole.
 
-**Why they stay.** In the first, every disk is exactly as it would be had all the power failed at once, so no rule can tell the two apart. The only ways out are to stop writes while etcd and the archivers are out, or to give up cold starts. In the second, the cluster has taken writes since the split that the archive lacks, and nothing on disk bounds for how long. A child that went on from its parent's files would close that gap.
+**Why they stayed for a release.** In the first, every disk is exactly as it would be had all the power failed at once, so no rule can tell the two apart. The only ways out are to stop writes while etcd and the archivers are out, or to give up cold starts. In the second, the cluster has taken writes since the split that the archive lacks, and nothing on disk bounds for how long. A child that went on from its parent's files would close that gap.
 
 **What became of the first.** Going back to the last moment on disk keeps the promise of "the last synced write or a later one", so the script asked for too much. But a first backup that was taken in those seconds was forgotten, and its keys were absent. [A declared choice](../one-restore.md) ends that. `cold-start-forgets-a-first-backup` has taken the script's place, and checks both.
 
-**Test of the second.** Its script, as an expected failure.
+**What became of the second.** The view now keeps [a bridge](../ended-streams.md) until the new bases are whole, and its script passes.

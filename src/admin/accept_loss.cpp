@@ -9,10 +9,9 @@ namespace {
 uint64_t count_loss(const ClusterStatus& listed, Spec& spec) {
   // An old copy of etcd has an old count, so the time goes above it. A scan's cursor has only the lowest
   // bits.
-  constexpr int kCountBits = 12;
   const uint64_t next = spec.losses_accepted + 1;
   const uint64_t now_ms = TESSERA_MUTANT(losses_are_only_counted) ? 0 : std::max<int64_t>(listed.now_ms, 0);
-  const uint64_t number = std::max(next, (now_ms << kCountBits) | low_bits(next, kCountBits));
+  const uint64_t number = std::max(next, (now_ms << kLossCountBits) | low_bits(next, kLossCountBits));
   spec.losses_accepted = number;
   return number;
 }
@@ -52,7 +51,8 @@ void vouch_for_awaited_copies(const ClusterStatus& listed, const Acceptance& acc
 
 Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed, Patience patience) {
   const auto serves = [](const ShardStatus& shard) { return shard.serving || shard.changing; };
-  if (std::ranges::none_of(listed.shards, serves) || TESSERA_MUTANT(loss_before_its_fence))
+  const auto has_nothing = [&](const ShardStatus& shard) { return !serves(shard) && shard.index_lost; };
+  if (std::ranges::all_of(listed.shards, has_nothing) || TESSERA_MUTANT(loss_before_its_fence))
     co_return Verdict{};
   uint64_t number = 0;
   Verdict verdict = co_await admin.edit([&](Spec& spec) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/inspect.h"
+#include "archive/line.h"
 
 namespace tessera {
 
@@ -10,6 +11,9 @@ bool has_lost_everything(const ClusterStatus& status);
 
 // Why such a cluster's keys may still be in some server's memory, if there is a reason.
 std::optional<std::string> find_hope(const ClusterStatus& status);
+
+// Whether one of the archivers that have drawn these lines had kept up with the shard.
+bool has_kept_up(const View& view, std::span<const archiver::Line> lines);
 
 // Whether somebody has accepted its loss. `stored` is from etcd, so the keepers may not have seen it yet.
 bool is_accepted(const ClusterStatus& status, const Spec& stored);

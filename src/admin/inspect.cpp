@@ -181,7 +181,11 @@ class Inspection {
   Task<> read_server(std::string address) {
     const Geometry& geometry = status_.geometry;
     const Directory directory(geometry);
-    ServerReading reading{.link = cluster_.peers().at(address).shared_link()};
+    // The cluster may be asking that server for views too, and hangs up when it has them.
+    Peer& peer = TESSERA_MUTANT(status_shares_a_link)
+                     ? cluster_.peers().at(address)
+                     : own_peers_.emplace_back(cluster_.peers().sender(), address, 0);
+    ServerReading reading{.link = peer.shared_link()};
     RegionHeader header;
     Round opening;
     opening.read(*reading.link, kRegionHeaderAt, mutable_bytes_of(header));
@@ -626,6 +630,7 @@ class Inspection {
   std::set<ShardId> half_read_;       // Shards with a copy that went silent before its table was read.
   Spec spec_;
   std::vector<View> views_;
+  std::deque<Peer> own_peers_;
   std::map<std::string, ServerReading> servers_;
   // To the servers that did not answer. Nothing waits for these, since a refusal takes only one round trip.
   std::map<std::string, std::unique_ptr<Link>> redials_;

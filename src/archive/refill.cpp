@@ -97,7 +97,8 @@ class Inquest {
       const auto words = passes_.find(view.shard);
       if (words != passes_.end() && words->second.guarded == 0) continue;
       const auto saved = words != passes_.end() ? checked(words->second.saved) : std::nullopt;
-      if (!saved || ends_before(*saved, view, snapshot_, line_)) shards.push_back(view.shard);
+      const bool has_gap = std::ranges::count(view.streams, ListedStream::kGap, &ListedStream::id) != 0;
+      if (!saved || has_gap || ends_before(*saved, view, snapshot_, line_)) shards.push_back(view.shard);
     }
     return shards;
   }
@@ -111,7 +112,8 @@ class Inquest {
       const auto vouches = [&](const View& view) {
         if (view.slice() != shard.slice) return false;
         // One that has lost keys of its own streams nothing until the restore.
-        if (view.losses_settled != view.losses_accepted) return false;
+        if (view.losses_settled != view.losses_accepted && !view.is_refilled())
+          return std::ranges::count(view.streams, ListedStream{shard.stream, ListedStream::kWitness}) != 0;
         return std::ranges::count(view.streams, shard.stream, &ListedStream::id) != 0;
       };
       if (std::ranges::count(emptied_, shard.slice) == 0 && std::ranges::none_of(views_, vouches))

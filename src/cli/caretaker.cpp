@@ -57,15 +57,6 @@ class OwnLoss {
   std::string name_;
 };
 
-// A stream that the view lists was no more than a moment behind, and a restore takes no less than that.
-bool has_kept_up(const View& view, std::span<const Line> lines) {
-  return std::ranges::any_of(lines, [&](const Line& line) {
-    const Line::Shard* shard = line.find(view.shard);
-    return shard != nullptr && shard->slice == view.slice() &&
-           std::ranges::count(view.streams, shard->stream, &ListedStream::id) != 0;
-  });
-}
-
 }  // namespace
 
 Caretaker::Archivers::Archivers(const Archiving& archiving, const Secret& secret) {

@@ -51,6 +51,26 @@ void admit_older(const std::string& what, bool allows_older) {
                                 ", so synced writes may be missing, which only `--allow-older` accepts");
 }
 
+// Its user may have created another cluster by hand, and archived that one.
+void require_latest(const fs::path& link, bool allows_older) {
+  const uint64_t own = std::stoull(fs::read_symlink(link).filename(), nullptr, 16);
+  std::pair<uint64_t, uint64_t> latest{0, own};  // A line's time, and its cluster.
+  for (const fs::path& node : fs::directory_iterator(link.parent_path())) {
+    if (!node.filename().string().starts_with("archiver-") || !fs::is_directory(node)) continue;
+    backup::FolderDisk disk(node, backup::FolderDisk::Access::kRead);
+    for (const fs::path& folder : fs::directory_iterator(node)) {
+      const uint64_t id = std::strtoull(folder.filename().c_str(), nullptr, 16);
+      if (folder.filename() != archiver::folder_of(id)) continue;
+      if (const auto line = archiver::read_line(disk, id)) latest = std::max(latest, {line->time(), id});
+    }
+  }
+  if (latest.second != own) {
+    admit_older("the archive of cluster " + archiver::folder_of(latest.second) +
+                    " is later than the one that " + link.string() + " names",
+                allows_older);
+  }
+}
+
 void sync_folder(const fs::path& path) {
   const net::Descriptor folder(net::or_throw(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path));
   net::or_throw(::fsync(folder.get()), "cannot sync " + path.string());
@@ -85,6 +105,7 @@ void take_over_archive(local::ClusterDir& dir, const Config& config, const archi
     if (!is_whole(root / kCurrent))
       throw std::invalid_argument("the archive is gone or damaged; to start with no keys, remove " +
                                   (root / kCurrent).string());
+    require_latest(root / kCurrent, wish.allows_older);
     for (const char* node : local::kArchivers) {
       const fs::path folder = root / node / fs::path(folders.front()).filename();
       if (!fs::exists(folder)) admit_older(folder.string() + " is gone", wish.allows_older);

@@ -11,6 +11,12 @@ namespace {
 bool is_being_given_up(const ClusterStatus& status) {
   const Spec& spec = status.spec;
   const bool is_new = spec.starts_lost != 0 && spec.losses_accepted == 1 && spec.losses_settled == 0;
+  // Its keeper is about to say whether the stream is a witness.
+  const auto has_to_end_a_stream = [](const View& view) {
+    return view.losses_to_settle() < view.losses_accepted && !view.is_refilled() &&
+           std::ranges::any_of(view.streams, &ListedStream::is_promise);
+  };
+  if (std::ranges::any_of(status.views, has_to_end_a_stream)) return true;
   const bool has_begun = std::ranges::any_of(status.shards, &ShardStatus::awaits_restore);
   return std::ranges::any_of(status.shards, [&](const ShardStatus& shard) {
     return shard.loss_under_way != 0 || (has_begun && shard.index_lost) ||

@@ -34,7 +34,7 @@ constexpr int exit_code(tessera_status status) {
 // Ends the command, with a line on standard error.
 [[noreturn]] inline void fail(int code, const std::string& message) {
   std::cerr << "tessera: " << message << '\n';
-  throw CLI::RuntimeError(code);
+  throw CLI::RuntimeError(message, code);
 }
 
 // Adds `--config F`. It sets TESSERA_CONFIG, so the command and its child processes pass no path on:

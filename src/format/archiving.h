@@ -74,9 +74,19 @@ inline bool may_be_stream_of(Bytes archiver, uint64_t id) {
 // A view's promise that an archiver's stream of a shard has every change that has left the log. The next
 // keeper can therefore go on with it.
 struct ListedStream {
+  // With one of these as its id, an entry promises nothing, and `basis` is the id of a stream that has ended.
+  //
+  // It kept up until the shard lost its index or was split, and the next one has not fallen behind.
+  static constexpr uint64_t kBridge = 0;
+  // It has all that was committed before the last accepted loss, in which the shard has kept its index.
+  static constexpr uint64_t kWitness = 1;
+  // The shard has lost blocks again since its streams ended, so those may have held writes that no file has.
+  static constexpr uint64_t kGap = 2;
+
   uint64_t basis = 0;  // A hash of the archiver's address, the prefixes and the count of accepted losses.
   uint64_t id = 0;
 
+  bool is_promise() const { return id > kGap; }
   friend bool operator==(const ListedStream&, const ListedStream&) = default;
   void fields(auto& io) { io(basis, id); }
 };

@@ -8,6 +8,9 @@
 
 namespace tessera {
 
+// A loss's number has the cluster's Unix milliseconds above a count.
+constexpr int kLossCountBits = 12;
+
 struct Loss {
   ShardId shard{};
   uint64_t number = 0;  // The spec's count of accepted losses, with this one. 0 stands for no loss.

@@ -11,6 +11,7 @@ View half_from(const View& whole, uint32_t begin) {
   View half = whole;
   ++half.splits;
   half.read_from.clear();
+  half.bridge_streams();
   half.index_parts.clear();
   half.index_slots = 0;
   for (Copy& copy : half.copies) copy.extents.resize(layout.extents_before_index());
@@ -54,7 +55,6 @@ View upper_half(const View& view, std::span<const Copy> heads) {
   View child = half_from(view, kMiddle);
   child.shard = view.slice().child();
   child.keeper.clear();
-  child.streams.clear();
   child.drafts = 0;
   // Clients take its keys from any view of the parent that still has them.
   child.origin = {child.term, ++child.revision};

@@ -42,6 +42,14 @@ bool View::needs_ghosts() const {
 
 bool View::may_be_refilled(Bytes key) const { return needs_ghosts() && spec.archiving.keeps(key); }
 
+void View::bridge_streams() {
+  std::erase_if(streams, [](const ListedStream& stream) { return stream.id == ListedStream::kWitness; });
+  for (ListedStream& stream : streams) {
+    if (stream.is_promise()) stream = {stream.id, ListedStream::kBridge};
+  }
+  if (TESSERA_MUTANT(streams_have_no_bridge)) streams.clear();
+}
+
 void View::follow(Spec next) {
   for (const ServerSpec& server : spec.servers) {
     if (next.find(server.address) != nullptr || once_had(server.address)) continue;
@@ -49,9 +57,16 @@ void View::follow(Spec next) {
     former_addresses.push_back(hash_of(server.address));
   }
   for (Loss& accepted : std::exchange(next.losses, {})) {
-    if (accepted.shard == shard && accepted.number > std::max(loss.number, losses_accepted))
-      loss = std::move(accepted);
+    if (accepted.shard != shard || accepted.number <= std::max(loss.number, losses_accepted)) continue;
+    loss = std::move(accepted);
+    if (loss.index) bridge_streams();
   }
+  std::erase_if(streams, [&](const ListedStream& stream) {
+    if (stream.id == ListedStream::kWitness) return next.losses_accepted > spec.losses_accepted;
+    // A shard that keeps its index takes writes throughout a loss, and no stream gets them.
+    return stream.id == ListedStream::kBridge &&
+           (next.archiving != spec.archiving || (accepts_losses() && !loss.index));
+  });
   if (loss.no_backup) losses_without_backup = loss.number;
   // An old copy of etcd may have been edited since.
   next.level = std::max(next.level, level());

@@ -179,6 +179,8 @@ struct View {
   // be, or another key's given-up slot could pass for its own.
   bool may_be_refilled(Bytes key) const;
   bool needs_ghosts() const;  // For any key.
+  // For a change that ends the streams although they have kept up. See ListedStream::kBridge.
+  void bridge_streams();
   // Replaces the spec, remembers the addresses that it no longer has, and takes up a new loss.
   void follow(Spec next);
   bool once_had(const std::string& address) const;

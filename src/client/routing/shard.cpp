@@ -75,6 +75,9 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use, Duration
   wanted_at_ = cluster_.env().now();
   const std::shared_ptr<Route>& route = route_for(use);
   if (!route) return route;
+  // A later view may have let other clients in.
+  in_check_ = cluster_.settings().replaces && view_is_behind() && !TESSERA_MUTANT(restore_trusts_its_view);
+  if (in_check_) return kNone;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
   const Moment checked = earlier(agreed, earlier(route->servers->stamped(use), route->servers->compared()));
   in_check_ = !covers(checked, begin, lease);
@@ -160,6 +163,7 @@ bool Shard::shows_epoch(const Route& route, const Signs& signs) {
   last_checked_ = as_word(signs.epoch);
   if (signs.epoch.revision > view_.revision) {
     heard_revision_ = std::max<uint64_t>(heard_revision_, signs.epoch.revision);
+    if (cluster_.settings().replaces) check_at_.fill(Time::min());
     cluster_.look_for_views(*this);
   }
   return signs.epoch.epoch == route.epoch ||

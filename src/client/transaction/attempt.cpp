@@ -294,6 +294,19 @@ const Archiving* Transaction::kept_by(const Step& step) const {
   return archiving != nullptr && archiving->keeps(step.key()) ? archiving : nullptr;
 }
 
+// A restore would take the keys of a prefix from a backup, for as long as some of them await one.
+std::optional<size_t> Transaction::find_step_beyond_refill() const {
+  for (const Step& step : steps_) {
+    if (step.reads() || kept_by(step) == nullptr || TESSERA_MUTANT(trade_spans_a_refill)) continue;
+    const Prefixes& back = host_.shard_of(step.hash())->view().spec.refill.prefixes;
+    if (!has_prefix(back, step.key())) continue;
+    const auto beyond = std::ranges::find_if(
+        steps_, [&](const Step& other) { return !other.reads() && !has_prefix(back, other.key()); });
+    if (beyond != steps_.end()) return beyond - steps_.begin();
+  }
+  return std::nullopt;
+}
+
 // Whatever decides the fate of an archived key must be archived too: the other keys that change with it, and
 // the anchor, which has the decision and the request id.
 //
@@ -316,6 +329,7 @@ Task<Cause> Transaction::check_archiving() {
       co_return refuse(current_.anchor, request_->has_id ? kIdNotArchived : kPrefixesChanged);
     passed = archiving;
   }
+  if (const auto index = find_step_beyond_refill()) co_return refuse(*index, kPartlyArchived);
   // A restore that kept the id and not the change would make a repeat do nothing.
   const Archiving* of_id =
       request_->has_id && !TESSERA_MUTANT(id_outlives_change) ? kept_by(steps_[0]) : nullptr;

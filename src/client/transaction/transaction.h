@@ -111,6 +111,7 @@ class Transaction : public Pooled {
   void note_request_id(const Part& ended);
   Task<Cause> check(Indexes indexes, Waiter waiter);
   const Archiving* kept_by(const Step& step) const;
+  std::optional<size_t> find_step_beyond_refill() const;
   Task<Cause> check_archiving();
   Task<Cause> commit(Role role);
   Task<Cause> end_doubt();

@@ -63,6 +63,11 @@ View with_draft(View stored, const std::optional<View>& draft) {
   std::erase_if(view.streams, [&](const ListedStream& stream) {
     return std::ranges::count(stored.streams, stream) == 0 && !TESSERA_MUTANT(late_draft_lists_streams);
   });
+  // The draft's streams were the end of a bridge, which stands until the next ones are listed.
+  if (view.streams.empty() && !draft->streams.empty()) {
+    std::ranges::copy_if(stored.streams, std::back_inserter(view.streams),
+                         [](const ListedStream& stream) { return stream.id == ListedStream::kBridge; });
+  }
   view.revision = std::max(view.revision, stored.revision);
   view.term = std::max(view.term, stored.term);
   return view;

@@ -251,6 +251,18 @@ Task<bool> LossTaker::align_checkpoints(std::span<const SlotAt> live) {
   co_return true;
 }
 
+// No archiver gets the shard's changes while an earlier loss awaits its refill.
+Task<bool> LossTaker::note_gap() {
+  View next = owner_.view();
+  const ListedStream gap{.id = ListedStream::kGap};
+  if (next.spec.archiving.archivers.empty() || std::ranges::count(next.streams, gap) != 0 ||
+      next.losses_accepted <= std::max(next.losses_settled, next.spec.refill.loss) ||
+      TESSERA_MUTANT(second_loss_leaves_no_gap))
+    co_return true;
+  next.streams.push_back(gap);
+  co_return co_await owner_.commit(std::move(next));
+}
+
 Task<bool> LossTaker::end_pass() {
   const Pass pass = *pass_;
   if (pass.changed_slots > 0) {
@@ -258,6 +270,7 @@ Task<bool> LossTaker::end_pass() {
                pass.loss != 0 ? "gave up " + std::to_string(pass.changed_slots) + " unreadable records"
                               : "the keys that were given up and not restored are now absent");
   }
+  if (pass.loss != 0 && !pass.segments.empty() && !co_await note_gap()) co_return false;
   while (!pass_->segments.empty()) {
     extents_.ask_for_sweep();
     if (!co_await segments_.erase(pass_->segments.extract(pass_->segments.begin()).value())) co_return false;

@@ -52,6 +52,7 @@ class LossTaker {
   Slot replacement(SlotAt seen, Anchor anchor, const std::map<SlotIndex, Slot>& unreadable) const;
   Task<Result> replace_slots(uint64_t count, const std::map<SlotIndex, Slot>& unreadable);
   Task<bool> align_checkpoints(std::span<const SlotAt> live);
+  Task<bool> note_gap();
   Task<bool> end_pass();
 
   ShardOwner& owner_;

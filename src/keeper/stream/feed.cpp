@@ -44,6 +44,11 @@ uint64_t Feed::saved_pass() const {
   return progress_.entangled != 0 && !TESSERA_MUTANT(sync_awaits_no_line) ? receipt_.sure : synced_pass();
 }
 
+bool Feed::keeps_up(Duration slack) const {
+  return !has_had_a_gap_ && delay() <= slack &&
+         owner_.env().now() - receipt_at_ <= archiver::kBetweenPings + slack;
+}
+
 void Feed::queue(Payload payload, uint32_t mark, uint64_t number) {
   if (progress_.entangled != 0) mark |= BatchHeader::kEntangled;
   queued_bytes_ += bytes_of_batch(payload);
@@ -119,6 +124,7 @@ Task<bool> Feed::scan_more(SegmentTable& segments) {
 void Feed::drop_stream(const std::string& why) {
   if (flows()) {
     TESSERA_PROBE("stream has a gap");
+    has_had_a_gap_ = true;
     owner_.log(Severity::kWarning, name() + " must get all keys again, because " + why);
   }
   start_.stream.id = 0;

@@ -43,6 +43,8 @@ class Feed {
   uint64_t saved_pass() const;
   // For how long the oldest batch has waited.
   Duration delay() const { return queue_.empty() ? 0ns : owner_.env().now() - queue_.front().since; }
+  // Whether its stream has had no gap, and the archiver is no more than that late with any answer.
+  bool keeps_up(Duration slack) const;
 
   const archiver::Receipt& receipt() const { return receipt_; }
   // A backup that has gone is not dialled again.
@@ -105,6 +107,7 @@ class Feed {
   bool connected_ = false;
   bool has_base_;
   bool has_ended_ = false;
+  bool has_had_a_gap_ = false;
   bool has_news_ = false;
   bool tells_of_backup_ = false;
   archiver::Receipt receipt_;

@@ -39,6 +39,7 @@ class Streamer {
   Task<bool> store_last_batch();
   bool may_fold_unseen();
   void follow_view();
+  void note_loss(const std::list<Feed>& feeds);
   Task<bool> answer_doorbell();
   void rewind();
   Duration between_passes() const;
@@ -56,6 +57,7 @@ class Streamer {
   void note_backup();
   bool is_promised(const ListedStream& stream) const;
   std::vector<ListedStream> streams_to_list();
+  std::vector<ListedStream> ended_streams_to_list() const;
 
   ShardOwner& owner_;
   SegmentTable& segments_;
@@ -66,6 +68,9 @@ class Streamer {
   Epoch epoch_{};
   std::pair<Epoch, uint64_t> log_;         // The last replay, and the home's salt.
   std::pair<uint32_t, uint64_t> history_;  // The counts of splits and of losses.
+  uint64_t last_loss_ = UINT64_MAX;        // In any shard.
+  uint64_t before_last_loss_ = 0;          // The last pass before it heard of that.
+  std::vector<ListedStream> witnesses_;
   uint64_t rewinds_ = 0;
   bool bell_rang_ = false;
   bool knows_of_backup_ = false;

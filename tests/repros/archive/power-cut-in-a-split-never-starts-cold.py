@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """After a power cut in the middle of a split, with no other fault, an archiver loads the cluster by itself.
 
 docs/archive.md, "After a power cut". In the control, the cut comes 5 s after the split.

@@ -1,6 +1,11 @@
 // The ways back after servers, keepers and etcd have lost power together.
+#include <ranges>
+
 #include "admin/admin.h"
-#include "sim/stories.h"
+#include "admin/cold_start.h"
+#include "sim/archives.h"
+#include "sim/splits.h"
+#include "sim/transaction/market.h"
 
 namespace tessera::sim {
 namespace {
@@ -359,6 +364,165 @@ void most_of_a_group_dies_while_it_is_drained(Stage& stage) {
   stage.ledger.history.clear();
 }
 
+void the_last_copy_answers_the_operator_late(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  ServerProcess& standby = stage.standby();
+  stage.hold(stage.keeper(), standby);
+  restart(stage.home());
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  stage.world.run_for(2s);
+  for (Duration delay = 10ms; delay < 500ms; delay += 20ms) {
+    std::optional<ClusterStatus> status;
+    stage.network.block(stage.operator_thread.machine(), standby.machine);
+    stage.spawn([](Stage& on, std::optional<ClusterStatus>& found) -> Task<> {
+      found = co_await on.inspect();
+    }(stage, status));
+    stage.world.run_for(delay);
+    stage.network.unblock(stage.operator_thread.machine(), standby.machine);
+    stage.await("the look has ended", [&] { return status.has_value(); });
+    expect(!status.value().shards.at(0).index_lost, "a copy that answers is not listed as lost");
+  }
+  stage.release(stage.keeper(), standby);
+  stage.until_failover();
+}
+
+bool all_streams_are_listed(const Stage& stage) {
+  return std::ranges::all_of(std::views::values(stage.views()), [](const View& view) {
+    return std::ranges::count_if(view.streams, &ListedStream::is_promise) == 2;
+  });
+}
+
+void archive_some(Stage& stage) {
+  stage.put_some(20);
+  start_archiving(stage);
+  stage.await("the streams are listed", [&] { return all_streams_are_listed(stage); });
+}
+
+bool may_start_cold(Stage& stage) {
+  std::vector<archiver::Line> lines;
+  lines.reserve(stage.archivers.size());
+  for (ArchiverProcess& each : stage.archivers)
+    lines.push_back(archiver::read_line(each.disk, stage.view().geometry().cluster_id).value());
+  return std::ranges::all_of(std::views::values(stage.views()),
+                             [&](const View& view) { return has_kept_up(view, lines); });
+}
+
+// Returns the number of the loss, once the shard awaits its restore.
+uint64_t lose_the_index(Stage& stage) {
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) restart(*server);
+  const uint64_t loss = stage.accept_loss({});
+  stage.await("the shard starts afresh",
+              [&] { return stage.view().awaits_restore() && stage.view().active; });
+  stage.ledger.history.clear();
+  return loss;
+}
+
+void the_power_may_fail_again_just_after_a_cold_start(Stage& stage) {
+  archive_some(stage);
+  const uint64_t loss = lose_the_index(stage);
+  stage.world.run_for(5s);
+  stage.edit([&](Spec& spec) { settle_losses(loss, spec); });
+  for (; !all_streams_are_listed(stage); stage.world.run_for(1ms))
+    expect(may_start_cold(stage), "a second cut needs no operator");
+}
+
+void the_power_may_fail_just_after_a_split(Stage& stage) {
+  archive_some(stage);
+  ask_for_shards(stage, 2);
+  for (; stage.views().size() < 2 || !all_streams_are_listed(stage); stage.world.run_for(1ms))
+    expect(may_start_cold(stage), "a cut needs no operator");
+}
+
+void the_archivers_die_in_a_cold_start(Stage& stage) {
+  archive_some(stage);
+  const uint64_t loss = lose_the_index(stage);
+  for (ArchiverProcess& each : stage.archivers) each.cut_power();
+  stage.edit([&](Spec& spec) { settle_losses(loss, spec); });
+  stage.world.run_for(4s);
+  expect(!may_start_cold(stage), "the archive counts as behind");
+  for (ArchiverProcess& each : stage.archivers) each.start();
+}
+
+template <bool kArchiversHang>
+void a_shard_loses_blocks_beside_its_streams(Stage& stage) {
+  archive_some(stage);
+  stage.until_folded();
+  for (ServerProcess* server : stage.bystanders()) restart(*server);
+  const ClusterStatus listed =
+      stage.await_status("blocks are lost", [](const auto& status) { return status.shards[0].has_losses(); });
+  if (kArchiversHang) {
+    for (ArchiverProcess& each : stage.archivers) stage.hold(stage.keeper(), each);
+    stage.put(stage.client(), "half", "of a trade");
+  }
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  expect(stage.run(end_open_transactions(admin, listed, {})).status == TESSERA_OK, "the fence stands");
+  stage.world.run_for(200ms);
+  uint64_t loss = 0;
+  stage.edit([&](Spec& spec) { loss = accept_listed_loss(listed, {}, spec); });
+  stage.await("the streams have ended", [&] {
+    return stage.view().losses_accepted == loss &&
+           std::ranges::none_of(stage.view().streams, &ListedStream::is_promise);
+  });
+  expect(stage.view().streams.size() == (kArchiversHang ? 0 : 2), "just those that kept up are witnesses");
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await("they witness no later loss", [&] { return stage.view().streams.empty(); });
+  for (ArchiverProcess& each : stage.archivers) stage.release(stage.keeper(), each);
+  stage.edit([&](Spec& spec) { settle_losses(loss, spec); });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
+  stage.ledger.history.clear();
+}
+
+void blocks_are_lost_twice_before_a_refill(Stage& stage) {
+  archive_some(stage);
+  uint64_t loss = 0;
+  for (int losses = 1; losses <= 2; ++losses) {
+    stage.await_whole();
+    ClientProcess& client = stage.client();
+    for (int key = 0; key < 30; ++key)
+      stage.finish(stage.start(client, putting(fmt::format("new{}:{}", losses, key), std::string(600, 'v'))));
+    stage.until_folded();
+    for (ServerProcess* server : stage.bystanders()) restart(*server);
+    stage.await_status("blocks are lost",
+                       [](const auto& status) { return status.shards[0].has_new_losses(); });
+    loss = stage.accept_loss({});
+    stage.await("they are given up", [&] { return stage.view().losses_accepted == loss; });
+    stage.world.run_for(1s);
+    expect(std::ranges::count(stage.view().streams, ListedStream::kGap, &ListedStream::id) == losses - 1,
+           "a refill hears of just the loss that may have taken what no file has");
+  }
+  stage.edit([&](Spec& spec) { settle_losses(loss, spec); });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
+  stage.ledger.history.clear();
+}
+
+void a_prefix_is_added_while_its_keys_await_a_backup(Stage& stage) {
+  start_archiving(stage, {"gold:"});
+  stage.edit([](Spec& spec) {
+    spec.refill = {1, {"gold:"}};
+    spec.archiving.prefixes.emplace_back("order:");
+  });
+  stage.await("the shard has heard", [&] { return stage.view().spec.archives_a_part() != 0; });
+  stage.world.run_for(100ms);
+  Trader trader(stage);
+  const Steps purchase{step(TESSERA_PUT, "gold:ann", "0"), step(TESSERA_PUT, "order:1", "paid")};
+  expect(trader.call(purchase).status == TESSERA_INVALID, "a purchase that a restore would tear is refused");
+  stage.edit([](Spec& spec) { spec.refill = {}; });
+  stage.await("the shard has heard", [&] { return stage.view().spec.archives_a_part() == 0; });
+  stage.world.run_for(100ms);
+  expect(trader.call(purchase).status == TESSERA_OK, "it works once the backup is back");
+}
+
+void a_restore_goes_on_after_another_has_ended_the_loss(Stage& stage) {
+  const uint64_t loss = lose_the_index(stage);
+  ClientProcess& slow = stage.open_client({.restores = true, .replaces = true});
+  stage.put(slow, "first", "old");
+  stage.edit([&](Spec& spec) { settle_losses(loss, spec); });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
+  stage.put(stage.client(), "sword", "sold");
+  stage.finish(stage.start(slow, {.op = TESSERA_PUT, .key = "sword", .value = "old", .timeout = 2s}));
+  stage.expect_value("sword", "sold");
+}
+
 }  // namespace
 
 std::vector<Story> power_cut_stories() {
@@ -409,6 +573,37 @@ std::vector<Story> power_cut_stories() {
       {"HalfOfASmallGroupRestartsWithEtcd", half_of_a_small_group_restarts<true>, {.m = 2, .servers = 4}, {}},
       {"EveryServerIsReplacedAtANewAddress", every_server_is_replaced_at_a_new_address, {.servers = 3}, {}},
       {"MostOfAGroupDiesWhileItIsDrained", most_of_a_group_dies_while_it_is_drained, {.servers = 3}, {}},
+      {"TheLastCopyAnswersTheOperatorLate",
+       the_last_copy_answers_the_operator_late,
+       {},
+       {"status_shares_a_link"}},
+      {"ThePowerMayFailAgainJustAfterAColdStart",
+       the_power_may_fail_again_just_after_a_cold_start,
+       {},
+       {"streams_have_no_bridge"}},
+      {"ThePowerMayFailJustAfterASplit",
+       the_power_may_fail_just_after_a_split,
+       {.fold_age_ms = 10, .slots = 256, .part_slots = 64, .most_splits = 2}},
+      {"TheArchiversDieInAColdStart", the_archivers_die_in_a_cold_start, {}, {"bridge_outlasts_a_gap"}},
+      {"StreamsWitnessALossOfBlocks",
+       a_shard_loses_blocks_beside_its_streams<false>,
+       {.k = 3, .servers = 4, .spare_voters = 1}},
+      {"StreamsThatHangWitnessNoLoss",
+       a_shard_loses_blocks_beside_its_streams<true>,
+       {.k = 3, .servers = 4, .spare_voters = 1},
+       {"any_stream_is_a_witness"}},
+      {"BlocksAreLostTwiceBeforeARefill",
+       blocks_are_lost_twice_before_a_refill,
+       {.k = 3, .servers = 4, .slots = 256, .spare_voters = 1},
+       {"second_loss_leaves_no_gap"}},
+      {"APrefixIsAddedWhileItsKeysAwaitABackup",
+       a_prefix_is_added_while_its_keys_await_a_backup,
+       {},
+       {"trade_spans_a_refill"}},
+      {"ARestoreGoesOnAfterAnotherHasEndedTheLoss",
+       a_restore_goes_on_after_another_has_ended_the_loss,
+       {},
+       {"restore_trusts_its_view"}},
   };
 }
 
