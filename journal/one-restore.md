@@ -33,6 +33,21 @@ The simulator linked none of that code.
 
 The price is one flag for operators with no archive, and that a restore which is run again after a loss of everything writes all keys again.
 
+## Which file is newer
+
+A wrong "the backup is newer" loses synced writes, and a wrong "the archive is newer" only unsynced ones. The first version compared the two files' dates, and an independent test lost a synced write in two ways:
+
+| script | cause |
+|---|---|
+| `slow-backup-passes-for-newer` | A backup is dated when its last change has been written out, which through a slow pipe is seconds after its instant. |
+| `slow-clocks-make-a-backup-newer` | The clocks were an hour ahead at the backup, and right after a power cut. |
+
+Dating a backup earlier would not mend the files that exist. Letting the archive win within a margin of seconds would take an archive that had just been turned off. But both files hold batches of the same passes, whose numbers rise within a shard. So the backup is newer only if it has a later pass in every shard, and in the cluster's own archive no earlier term. A scan has no passes, and goes by its start.
+
+After a loss of some keys the archive always comes first, since only it can tell which keys were deleted. So there the restore asks for `--allow-older` if the backup is ahead in any shard (`refill-ignores-a-newer-backup`).
+
+That test also found two mistakes of an operator that a restore in parts does not catch, since parts leave no record. They keep the keys that a part of another backup has left, and `--finish --without-archive` gives up the keys that parts with `--archive` have left out. 0.4.0 did the same.
+
 ## The declared choice
 
 Whether the keys that are not archived wait for a backup was inferred from a note that keepers sent to etcd and to every archiver. Three bugs came from a note that was lost or left in error. Now `tessera archive` demands `--other-keys`, and the spec holds it.

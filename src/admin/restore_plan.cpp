@@ -55,9 +55,36 @@ Verdict check_after_a_refill(const Order& order) {
   return {};
 }
 
+// A backup's own date is no guide, since its output can take long after its instant. Nor do passes' numbers
+// rise through a power cut that sets the clocks back, but the terms of one cluster do.
+bool is_ahead(const archiver::Reach& backup, const Order& order, const Files& files) {
+  return std::ranges::all_of(files.archive, [&](const archiver::Reach& archive) {
+    const HashSlice slice = archive.slice;
+    const bool is_apart =
+        slice.roots == backup.slice.roots && !slice.contains(backup.slice) && !backup.slice.contains(slice);
+    return is_apart || (backup.pass > archive.pass && (backup.term >= archive.term || !order.archive_is_own));
+  });
+}
+
+// How many of the backup's shards have all that the archive has of them.
+enum class Lead : uint8_t { kNone, kSome, kAll };
+
+Lead lead_of_backup(const Order& order, const Files& files) {
+  if (!order.backup || order.of_the_past) return Lead::kNone;
+  if (files.backup.empty()) {
+    const auto is_earlier = [&](const archiver::Reach& each) {
+      return std::cmp_less(each.pass, files.scan_began_ms);
+    };
+    return std::ranges::all_of(files.archive, is_earlier) ? Lead::kAll : Lead::kNone;
+  }
+  const size_t ahead = std::ranges::count_if(
+      files.backup, [&](const archiver::Reach& each) { return is_ahead(each, order, files); });
+  return ahead == files.backup.size() ? Lead::kAll : ahead > 0 ? Lead::kSome : Lead::kNone;
+}
+
 // Whatever the cluster holds is from an earlier try, and is replaced.
 Plan plan_for_all(const Situation& situation, const Order& order, const Files& files) {
-  const bool backup_is_newer = order.backup && !order.of_the_past && files.backup_ms > files.archive_ms;
+  const bool backup_is_newer = lead_of_backup(order, files) == Lead::kAll;
   const bool takes_archive = order.archive && !backup_is_newer;
   const Prefixes whole = takes_archive ? files.archived.value_or(Prefixes()) : Prefixes();
   if (order.in_parts && order.archive && backup_is_newer)
@@ -74,12 +101,13 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
 
   Plan plan;
   if (order.backup) plan.steps.push_back({Kind::kLoadBackup, Manner::kUnseen, kEveryKey, whole});
+  // A part cannot tell the keys of the other parts from those of an earlier try.
   if (order.in_parts) return plan;
   // It comes second, because it can have later keys of a prefix that was being added.
   if (takes_archive) plan.steps.push_back({Kind::kLoadArchive, Manner::kUnseen});
   if (order.backup || order.archive)
     plan.steps.push_back({.kind = Kind::kDeleteRest, .prefixes = order.backup ? kEveryKey : whole});
-  if (order.archive && backup_is_newer && files.backup_is_scan)
+  if (order.archive && backup_is_newer && files.backup.empty())
     plan.steps.push_back({Kind::kAddArchivedIds, Manner::kLost});
   plan.steps.push_back(ends_loss(situation, order, whole) ? Step{Kind::kSettle}
                                                           : Step{.kind = Kind::kOpen, .prefixes = whole});
@@ -91,6 +119,13 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
   Plan plan;
   Prefixes left_out = order.without_archive ? Prefixes() : situation.listed;
   if (order.archive && situation.stage == Stage::kSomeLost) {
+    if (!order.allows_older && lead_of_backup(order, files) != Lead::kNone) {
+      return refuse(
+          "The backup is newer than the archive of some shard. --allow-older takes the archived keys from "
+          "the "
+          "archive all the same, which keeps every synced write. --without-archive, in place of --archive, "
+          "takes them from the backup, which also brings deleted keys back");
+    }
     // The archive has fallen behind with a prefix that has been dropped.
     const bool yields = (order.backup || !(order.finish || situation.others_are_absent)) &&
                         !situation.listed.empty() && !(order.overwrite && !order.backup);

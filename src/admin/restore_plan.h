@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "archive/snapshot.h"
 #include "client/store.h"
 #include "format/archiving.h"
 
@@ -40,14 +41,14 @@ struct Order {
   bool keep_existing = false;
   bool of_the_past = false;
   bool allows_torn = false;
+  bool allows_older = false;
   bool archive_is_own = false;
 };
 
-// What the files say. Times are the cluster's.
 struct Files {
-  int64_t backup_ms = 0;
-  bool backup_is_scan = false;
-  int64_t archive_ms = 0;
+  std::vector<archiver::Reach> backup;  // A scan has none, and only the cluster's time at its start.
+  int64_t scan_began_ms = 0;
+  std::vector<archiver::Reach> archive;
   // The archive has every key of these. Files of 0.4.0 may not tell.
   std::optional<Prefixes> archived;
 };

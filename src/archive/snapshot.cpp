@@ -213,6 +213,7 @@ class Reading {
     if (needs_line && !fits) return std::nullopt;
     if (!needs_line && (!fits || own.top > line.top)) line = own;
     const uint64_t ceiling = line.ceiling;
+    const uint64_t top = line.top;
     const std::span<const File> files = files_of(copy.holding, needs_line ? line.start : own.start);
     std::vector<Place> batches = list_batches(*copy.at->disk, files);
 
@@ -241,6 +242,7 @@ class Reading {
                       wish_.wanted);
     const std::scoped_lock held(mutex_);
     result_.time_ms = std::max(result_.time_ms, time_ms);
+    result_.reaches.push_back({line.slice, copy.holding.term(), std::max(top, time_ms)});
     if (auto& known = result_.prefixes[files.front().head.source.prefixes]; !known) known = label;
     return contents;
   }

@@ -34,11 +34,19 @@ struct Wish {
 // Calls the function with each number below the count. It may do so on several threads.
 using ForEach = std::function<void(size_t count, const std::function<void(size_t)>&)>;
 
+// How far a backup or an archive goes in one shard. Both get their batches from the same passes.
+struct Reach {
+  HashSlice slice;
+  uint64_t term = 0;
+  uint64_t pass = 0;
+};
+
 struct Snapshot {
   std::vector<std::optional<Contents>> shards;
   Cut cut;                            // It has the keys that those leave out.
   std::vector<std::string> warnings;  // Why copies were passed over.
   uint64_t time_ms = 0;
+  std::vector<Reach> reaches;                            // Of every shard, even in a part of a backup.
   bool was_backed_up = false;                            // One of the disks says so of the cluster.
   std::map<uint32_t, std::optional<Prefixes>> prefixes;  // Of the shards' bases, by their hashes.
   Archiving archiving;                                   // Of a backup's cluster.

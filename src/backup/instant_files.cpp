@@ -142,9 +142,16 @@ archiver::Snapshot read_instant(archiver::Disk& disk, std::span<const std::strin
   if (slices.empty() || !archiver::cover_roots(slices, slices.front().roots))
     throw Refusal("the backup lacks a shard, or has one twice; name the files of all its parts");
 
-  std::erase_if(shards, [&](const ListedShard& shard) { return !part.has(shard.slice); });
   archiver::Snapshot snapshot{.time_ms = static_cast<uint64_t>(listings[0].manifest.taken_at_ms),
                               .archiving = listings[0].archiving};
+  for (const ListedShard& shard : shards) {
+    archiver::Reach& reach = snapshot.reaches.emplace_back(archiver::Reach{shard.slice});
+    for (const Place& place : shard.batches) {
+      reach.term = std::max(reach.term, place.header.author.term);
+      reach.pass = std::max(reach.pass, place.header.number);
+    }
+  }
+  std::erase_if(shards, [&](const ListedShard& shard) { return !part.has(shard.slice); });
   snapshot.shards.resize(shards.size());
   for_each(shards.size(), [&](size_t i) {
     snapshot.shards[i].emplace(disk, std::move(shards[i].batches), std::nullopt, wanted);

@@ -15,7 +15,6 @@ class Origin {
   // It reads only the first header. Standard input, which is "-", is first copied to a temporary file.
   Origin(const std::vector<std::string>& names, const std::function<Secret()>& secret);
 
-  bool is_scan() const { return scan_.has_value(); }
   bool is_archive() const { return archive_.has_value(); }
   bool is_archive_of(uint64_t cluster_id) const { return archive_ && archive_->cluster_id() == cluster_id; }
   ArchiveDisks& archive() { return archive_.value(); }
@@ -28,6 +27,10 @@ class Origin {
   // What happened to it at time_ms().
   const char* event() const { return scan_ ? "begun" : archive_ ? "last added to" : "taken"; }
   int64_t time_ms() const { return time_ms_; }
+  // A scan has none.
+  std::vector<archiver::Reach> reaches() const {
+    return snapshot_ ? snapshot_->snapshot().reaches : std::vector<archiver::Reach>();
+  }
   // What the cluster archived when this backup was taken. A scan does not say.
   Archiving archiving() const { return snapshot_ ? snapshot_->snapshot().archiving : Archiving(); }
   // Whether an archive knows of a backup of its cluster.

@@ -127,7 +127,8 @@ void take_over_archive(local::ClusterDir& dir, const Config& config, const archi
   // Syncs succeed as soon as the archivers have all the keys, which is before this process hears of it.
   fs::create_directory_symlink(local::kArchivers[0] / folder, root / kNext);
   sync_folder(root);
-  start_archiving(admin, {std::move(archivers), {""}}, Waiting(), [&] { dir.require_all_running(); });
+  start_archiving(admin, {std::move(archivers), {""}}, std::nullopt, Waiting(),
+                  [&] { dir.require_all_running(); });
   settle_on_one_archive(root, false);
 }
 

@@ -135,6 +135,7 @@ class Restoration {
             .keep_existing = flags_.keep_existing,
             .of_the_past = !flags_.at.empty(),
             .allows_torn = flags_.allow_torn,
+            .allows_older = flags_.allow_older,
             .archive_is_own = archive_ != nullptr && archive_->is_archive_of(loss_.spec.geometry.cluster_id)};
   }
 
@@ -158,13 +159,13 @@ class Restoration {
       archiver::Wish wish = wish_of(flags_);
       if (archive_ != nullptr) wish.until_ms = UINT64_MAX;
       backup_->verify(wish, flags_.part, flags_.threads);
-      files.backup_ms = backup_->time_ms();
-      files.backup_is_scan = backup_->is_scan();
+      files.backup = backup_->reaches();
+      files.scan_began_ms = backup_->time_ms();
       guesses.push_back(backup_->archiving().prefixes);
     }
     if (archive_ == nullptr || (!flags_.archives.empty() && !awaits_archive(situation_))) return files;
     archive_->verify(wish_for_archive(), {}, flags_.threads);
-    files.archive_ms = archive_->time_ms();
+    files.archive = archive_->reaches();
     files.archived = archive_->whole_prefixes(guesses);
     situation_.others_are_absent =
         admin_ && cli::other_keys_of(*admin_, archive_->knows_of_backup()) == OtherKeys::kAbsent;

@@ -165,6 +165,7 @@ class Search {
                         .in_parts = bit(3),
                         .chooses = bit(4),
                         .keep_existing = true,
+                        .allows_older = true,
                         .archive_is_own = !world.etcd.is_made_for_restore};
       if ((order.backup && world.backup == kNone) || (order.archive && !has_archive) ||
           (order.finish ? order.backup || order.in_parts || order.chooses
@@ -185,8 +186,11 @@ class Search {
         .is_made_for_restore = world.etcd.is_made_for_restore};
     // Without a loss, an operator may take keys back on purpose.
     if (!situation.has_had_a_loss) return;
-    Files files{.backup_ms = world.backup_is_newer ? 3 : 1};
-    if (order.archive) files = {files.backup_ms, false, 2, kChoices[world.archive_prefixes]};
+    Files files{.backup = {{.pass = world.backup_is_newer ? 3U : 1U}}};
+    if (order.archive) {
+      files.archive = {{.pass = 2}};
+      files.archived = kChoices[world.archive_prefixes];
+    }
     const Plan plan = planner_(situation, order, files);
     const bool names_all = order.backup && (order.archive || order.without_archive);
     if (names_all && !order.in_parts && !order.chooses && recovery::awaits_archive(situation) &&
@@ -291,14 +295,53 @@ TEST(RestorePlan, LosesNoSyncedWriteAndBringsNoDeletedKeyBack) { expect_no_wrong
 TEST(RestorePlan, KeepsThoseRulesWhereOtherKeysAreAbsent) { expect_no_wrong("a", true); }
 TEST(RestorePlan, KeepsThoseRulesForAKeyOfNoPrefix) { expect_no_wrong("c", false); }
 
+Plan plan_for_both(Stage stage, Files files, bool archive_is_own = true) {
+  files.archived = {"a"};
+  return plan_restore({.stage = stage, .listed = {"a"}},
+                      {.backup = true, .archive = true, .archive_is_own = archive_is_own}, files);
+}
+
+TEST(RestorePlan, TakesABackupForNewerOnlyIfItIsAheadInEveryShard) {
+  const auto takes_archive = [](const Files& files, bool archive_is_own = true) {
+    return plan_for_both(Stage::kAllLost, files, archive_is_own).has(Kind::kLoadArchive);
+  };
+  const HashSlice first{2, 0, ShardId{0}};
+  const HashSlice second{2, 0, ShardId{1}};
+  const std::vector<archiver::Reach> archive{{first, 5, 100}, {second, 5, 200}};
+  EXPECT_FALSE(takes_archive({.backup = {{first, 5, 101}, {second, 5, 201}}, .archive = archive}));
+  EXPECT_TRUE(takes_archive({.backup = {{first, 5, 300}, {second, 5, 200}}, .archive = archive}));
+  // A late date proves nothing, except for a scan, which has no other.
+  EXPECT_TRUE(takes_archive(
+      {.backup = {{first, 5, 99}, {second, 5, 199}}, .scan_began_ms = 900, .archive = archive}));
+  EXPECT_FALSE(takes_archive({.scan_began_ms = 900, .archive = archive}));
+  EXPECT_TRUE(takes_archive({.scan_began_ms = 150, .archive = archive}));
+  // The clocks were ahead under an earlier keeper. Another cluster counts its terms anew.
+  const Files earlier_term{.backup = {{first, 4, 900}, {second, 4, 900}}, .archive = archive};
+  EXPECT_TRUE(takes_archive(earlier_term));
+  EXPECT_FALSE(takes_archive(earlier_term, false));
+  // The first shard has been split since the backup.
+  EXPECT_TRUE(
+      takes_archive({.backup = {{first, 5, 101}, {second, 5, 201}},
+                     .archive = {{{2, 1, ShardId{0}}, 5, 100}, {{2, 1, ShardId{2}}, 5, 150}, archive[1]}}));
+}
+
+TEST(RestorePlan, AsksBeforeItRefillsAShardFromAnArchiveThatIsOlderThanTheBackup) {
+  const HashSlice first{2, 0, ShardId{0}};
+  const HashSlice second{2, 0, ShardId{1}};
+  Files files{.backup = {{first, 5, 150}, {second, 5, 150}}, .archive = {{first, 5, 100}, {second, 5, 200}}};
+  EXPECT_THAT(plan_for_both(Stage::kSomeLost, files).verdict.message, testing::HasSubstr("--allow-older"));
+  files.archive[0].pass = 200;
+  EXPECT_TRUE(plan_for_both(Stage::kSomeLost, files).has(Kind::kSettle));
+}
+
 // Each twist takes a rule out, by hiding from the plan what that rule goes by.
 TEST(RestorePlan, NeedsEachOfItsRules) {
   using Twist = std::function<void(Situation&, Order&, Files&)>;
   const std::vector<std::pair<Twist, std::string>> twists{
       {[](auto& situation, auto& order, auto&) { order.without_archive |= situation.listed.empty(); },
        "a synced write is lost"},
-      {[](auto&, auto&, auto& files) { files.backup_ms = 0; }, "older than in the backup"},
-      {[](auto&, auto&, auto& files) { files.archive_ms = 0; }, "a synced write is lost"},
+      {[](auto&, auto&, auto& files) { files.backup = {{}}; }, "older than in the backup"},
+      {[](auto&, auto&, auto& files) { files.archive = {{}}; }, "a synced write is lost"},
       {[](auto& situation, auto&, auto& files) { files.archived = situation.listed; },
        "a synced write is lost"},
       {[](auto& situation, auto&, auto&) { situation.others_are_absent = true; }, "is absent"},
