@@ -124,6 +124,34 @@ void a_server_pauses_and_etcd_fails_in_the_commit(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+// A draft can replace this commit. etcd takes it and falls silent, or is full.
+template <bool kIsAnEdit>
+void etcd_fails_in_a_commit_of_news(Stage& stage) {
+  stage.put_some();
+  ServerProcess& server = *stage.bystanders().back();
+  if (kIsAnEdit) {
+    stage.edit([&](Spec& spec) {
+      std::ranges::find(spec.servers, server.role.address, &ServerSpec::address)->draining = true;
+    });
+  } else {
+    server.kill();
+    server.start();
+  }
+  const uint64_t revision = stage.view().revision;
+  const bool is_taken = stage.world.dice.one_in(2);
+  stage.etcd.trouble.full = !is_taken;
+  if (is_taken) {
+    stage.await("etcd has taken the commit", [&] { return stage.view().revision > revision; });
+    stage.network.block(stage.etcd.machine(), stage.keeper().machine);
+  }
+  stage.world.run_for(8s);
+  outgrow_the_index(stage);
+  if (is_taken) stage.network.unblock(stage.etcd.machine(), stage.keeper().machine);
+  stage.etcd.trouble.full = false;
+  if (stage.world.dice.one_in(2)) stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+}
+
 // etcd answers the read that goes before the commit. Then it takes the commit and falls silent, or is full.
 void etcd_fails_in_the_commit_of_a_move(Stage& stage) {
   stage.must_reach("draft follows a failed commit");
@@ -454,6 +482,8 @@ std::vector<Story> draft_stories() {
        a_server_pauses_and_etcd_fails_in_the_commit<false>,
        {},
        {}},
+      {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, {}, {}},
+      {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, {}, {}},
       {"EtcdFailsInTheCommitOfAMove", etcd_fails_in_the_commit_of_a_move, {}, {}},
       {"ADraftReachesOnlyTheServerThatItAdds",
        a_draft_reaches_only_the_server_that_it_adds,

@@ -121,7 +121,7 @@ void scans_span_a_sweep(Stage& stage) {
   const ProbeWatch watch(
       [&](std::string_view probe) { restarted |= probe == "scan starts its shard again"; });
   std::vector<std::pair<ClientProcess*, Stage::Pending>> scans;
-  for (int pages = 10; pages < 88; ++pages) {
+  for (int pages = 10; pages < 95; ++pages) {
     ClientProcess& client = stage.client();
     scans.emplace_back(&client, stage.start(client, {.op = TESSERA_SCAN, .page_keys = 1}));
     for (int page = 0; page < pages; ++page) stage.until_sends(client, stage.home());

@@ -160,6 +160,7 @@ std::vector<Story> pause_stories() {
        the_old_home_misses_the_end_of_a_pause,
        {.lease_ms = 300},
        {"lease_in_a_pause", "pause_outlasts_its_end"}},
+      {"TheOldHomeMissesTheEndOfAPauseUnderAShortLease", the_old_home_misses_the_end_of_a_pause, {}, {}},
       {"TheHeirMissesTheEndOfAPause", the_heir_misses_the_end_of_a_pause, {}, {"serve_before_the_home"}},
       {"AKeyExpiresInAPause", a_key_expires_in_a_pause, {}, {"horizon_carried_once"}},
   };

@@ -48,6 +48,31 @@ void a_home_goes_back_into_the_last_fold_beside_a_silent_standby(Stage& stage) {
   stage.await_whole();
 }
 
+// A keeper of release 0.3.1 stamps the servers of an upgraded cluster, but has no shard and raises no count.
+void a_home_goes_back_under_a_stray_keeper(Stage& stage) {
+  const Directory directory(stage.view().geometry());
+  const auto stamp_all = [&] {
+    for (ServerProcess& server : stage.servers)
+      store(&server.region()[directory.first_stamp()], stamp_at(server.machine.wall_ms()));
+  };
+  ClientProcess& writer = stage.client("gold");
+  stage.world.run_for(1s);
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  const std::string snapshot = stage.home().snapshot();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  stage.world.run_for(3s);
+  stage.home().go_back(snapshot);
+  stamp_all();
+  const Answer answer = stage.finish(stage.start(stage.client(), {.key = "gold", .timeout = 1s}));
+  stage.world.run_for(3s);
+  stage.add_keeper();
+  stage.await_whole();
+  stage.check();
+  expect(answer.status == TESSERA_UNAVAILABLE, "nobody is answered");
+}
+
 ClientProcess& until_snapshot(Stage& stage) {
   ClientProcess& writer = stage.client("gold");
   stage.world.run_for(1s);
@@ -287,6 +312,7 @@ std::vector<Story> receipt_stories() {
        a_home_and_its_keeper_go_back_and_stay_alone,
        kRoomy,
        {"marks_are_overwritten"}},
+      {"AHomeGoesBackUnderAStrayKeeper", a_home_goes_back_under_a_stray_keeper, {}, {}},
       {"AllServersGoBackAtOnce",
        all_go_back_at_once<false>,
        {},

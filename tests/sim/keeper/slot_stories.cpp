@@ -21,14 +21,16 @@ Stretch slot_of_sword(Stage& stage, size_t copy) {
   return {copy, stage.image().layout.slot(index_of_sword(stage)), kWordBytes};
 }
 
-// Changes the fingerprint, and perhaps all the rest, so that the slot still passes for one with a record.
+// Changes the fingerprint, and perhaps all the rest, so that the slot still passes for one with a record, or
+// for a lost one.
+template <bool kLooksLost = false>
 void garble(Stage& stage, size_t copy, bool lower = false) {
   const Copy& its = stage.view().copies.at(copy);
   const Slot slot = stage.image().slots(its)[index_of_sword(stage)];
   Random random(stage.world.dice.below(~uint64_t{0}));
-  const bool all = lower || random.below(2) == 0;
+  const bool all = kLooksLost || lower || random.below(2) == 0;
   Slot damaged;
-  while (!damaged.intact() || !damaged.full() || damaged.lost() ||
+  while (!damaged.intact() || !damaged.full() || damaged.lost() != kLooksLost ||
          damaged.fingerprint() == slot.fingerprint() || (lower && damaged.version() > slot.version())) {
     const Word change = all ? Word{random.next(), random.next()} : Word{0, low_bits(random.next(), 15)};
     damaged = Slot(slot.word() ^ with_byte_check(change));
@@ -74,9 +76,10 @@ void a_delete_meets_a_garbled_slot(Stage& stage) {
   expect(stage.remove(stage.client(), "sword").status == TESSERA_OK, "the delete finds its key");
 }
 
+template <bool kLooksLost>
 void a_put_meets_a_garbled_slot(Stage& stage) {
   put_and_fold(stage, "blunt");
-  garble(stage, 0);
+  garble<kLooksLost>(stage, 0);
   put_and_fold(stage, "sharp");
   scrub(stage);
   stage.await_whole();
@@ -99,18 +102,20 @@ void requests_meet_a_garbled_slot_that_looks_lost(Stage& stage) {
   }
 }
 
+template <bool kLooksLost>
 void a_fold_meets_a_garbled_slot(Stage& stage) {
-  stage.must_reach("keeper asked the record of a stray slot");
+  if (!kLooksLost) stage.must_reach("keeper asked the record of a stray slot");
   put_and_fold(stage, "blunt");
   ClientProcess& smith = stage.client();
   stage.put(smith, "sword", "sharp");
-  garble(stage, 0);
+  garble<kLooksLost>(stage, 0);
   smith.leave();
   stage.until_folded();
   stage.expect_value("sword", "sharp");
 }
 
 // The log still has the blunt sword, in a chunk that its owner has kept open.
+template <bool kLooksLost>
 void a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log(Stage& stage) {
   ClientProcess& slow = stage.client();
   stage.put(slow, "sword", "blunt");
@@ -120,7 +125,7 @@ void a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log(Stage& stage) {
   quick.leave();
   stage.until_probe("checkpoints written");
   stage.world.run_for(5ms);
-  garble(stage, 1, true);
+  garble<kLooksLost>(stage, 1, true);
   stage.home().kill();
   stage.until_failover();
   stage.finish(stage.start(stage.client(), {.key = "sword"}));
@@ -129,9 +134,10 @@ void a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log(Stage& stage) {
 }
 
 // The heir passes it on to the new standby, so the two copies agree.
+template <bool kLooksLost>
 void a_garbled_slot_is_all_that_is_left(Stage& stage) {
   put_and_fold(stage, "sharp");
-  garble(stage, 1);
+  garble<kLooksLost>(stage, 1);
   stage.home().kill();
   stage.until_failover();
   stage.await_whole();
@@ -172,9 +178,10 @@ void a_scrub_is_asked_for_while_no_standby_is_complete(Stage& stage) {
   expect_a_scrub_to_report_the_sword(stage);
 }
 
+template <bool kLooksLost>
 void a_move_meets_a_garbled_slot(Stage& stage) {
   put_and_fold(stage, "sharp");
-  garble(stage, 0);
+  garble<kLooksLost>(stage, 0);
   const uint64_t old_home = stage.view().copies.front().salt;
   stage.begin_to_drain_the_home();
   stage.await("the home has moved", [&] { return stage.view().copies.front().salt != old_home; });
@@ -244,6 +251,7 @@ void a_bit_flips_in_a_live_slot_and_no_server_has_room(Stage& stage) {
   stage.expect_value("sword", "sharp");
 }
 
+template <bool kLooksLost>
 void a_live_slot_is_garbled_and_no_server_has_room(Stage& stage) {
   put_and_fold(stage, "blunt");
   ClientProcess& smith = stage.client();
@@ -254,7 +262,7 @@ void a_live_slot_is_garbled_and_no_server_has_room(Stage& stage) {
     return stage.image().slots(stage.view().copies.front())[index];
   };
   const Slot before = live();
-  garble(stage, 0);
+  garble<kLooksLost>(stage, 0);
   stage.expect_value("sword", "sharp");
   expect(live().version() > before.version() || live().claims() > kMaxClaims / 2,
          "no late release of an earlier claim fits the next one");
@@ -308,23 +316,32 @@ std::vector<Story> slot_stories() {
   return {
       {"AGetMeetsAGarbledSlot", a_get_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
       {"ADeleteMeetsAGarbledSlot", a_delete_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
-      {"APutMeetsAGarbledSlot", a_put_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
+      {"APutMeetsAGarbledSlot", a_put_meets_a_garbled_slot<false>, kSlow, {"client_ignores_anchors"}},
       {"RequestsMeetAGarbledSlotThatLooksLost",
        requests_meet_a_garbled_slot_that_looks_lost,
        kSlow,
        {"garbled_slot_is_lost"}},
-      {"AFoldMeetsAGarbledSlot", a_fold_meets_a_garbled_slot, kSlow, {"fold_ignores_anchors"}},
+      {"AFoldMeetsAGarbledSlot", a_fold_meets_a_garbled_slot<false>, kSlow, {"fold_ignores_anchors"}},
       {"AReplayMeetsAGarbledSlotThatWasAheadOfTheLog",
-       a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log,
+       a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log<false>,
        {.fold_age_ms = 10},
        {"replay_ignores_anchors"}},
-      {"AGarbledSlotIsAllThatIsLeft", a_garbled_slot_is_all_that_is_left, kSlow, {}},
+      {"AGarbledSlotIsAllThatIsLeft", a_garbled_slot_is_all_that_is_left<false>, kSlow, {}},
+      {"APutMeetsASlotThatLooksLost", a_put_meets_a_garbled_slot<true>, kSlow, {}},
+      {"AFoldMeetsASlotThatLooksLost", a_fold_meets_a_garbled_slot<true>, kSlow, {}},
+      {"AReplayMeetsASlotThatLooksLost",
+       a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log<true>,
+       {.fold_age_ms = 10},
+       {}},
+      {"ASlotThatLooksLostIsAllThatIsLeft", a_garbled_slot_is_all_that_is_left<true>, kSlow, {}},
+      {"AMoveMeetsASlotThatLooksLost", a_move_meets_a_garbled_slot<true>, kSlow, {}},
+      {"ALiveSlotLooksLostAndNoServerHasRoom", a_live_slot_is_garbled_and_no_server_has_room<true>, {}, {}},
       {"AScrubFindsASlotWipedOnBothCopies", a_scrub_finds_a_slot_wiped_on_both_copies, kSlow, {}},
       {"AScrubIsAskedForWhileNoStandbyIsComplete",
        a_scrub_is_asked_for_while_no_standby_is_complete,
        {.fold_age_ms = 1000, .slots = 1 << 17, .extent_bytes = 64 * kKiB, .region_bytes = 24 * kMiB},
        {"scrub_without_a_checkpoint"}},
-      {"AMoveMeetsAGarbledSlot", a_move_meets_a_garbled_slot, kSlow, {}},
+      {"AMoveMeetsAGarbledSlot", a_move_meets_a_garbled_slot<false>, kSlow, {}},
       {"SlotsDriftAwayFromTheirAnchors",
        slots_drift_away_from_their_anchors,
        {.fold_age_ms = 10, .slots = 8},
@@ -333,7 +350,7 @@ std::vector<Story> slot_stories() {
        a_bit_flips_in_a_live_slot_and_no_server_has_room,
        kSlow,
        {}},
-      {"ALiveSlotIsGarbledAndNoServerHasRoom", a_live_slot_is_garbled_and_no_server_has_room, {}, {}},
+      {"ALiveSlotIsGarbledAndNoServerHasRoom", a_live_slot_is_garbled_and_no_server_has_room<false>, {}, {}},
       {"ASlowPollerLooksBesideASlotThatHasDrifted",
        a_slow_poller_looks_beside_a_slot_that_has_drifted,
        {.fold_age_ms = 10, .slots = 8},

@@ -27,7 +27,6 @@ class Fair {
     traders.emplace_back(stage,
                          ClientSettings{.silence = 1s, .value_cache_bytes = kMiB, .remembered_keys = 256});
     traders.emplace_back(stage, ClientSettings{.silence = 1s, .remembered_keys = 256});
-    for (Trader& trader : traders) trader.may_be_busy = true;
   }
 
   void trade_until(const std::function<bool()>& done) {
@@ -173,6 +172,7 @@ void shards_split_under_trades(Stage& stage) {
         trader.machine.resume();
         break;
       case 4:
+        trader.may_be_busy = true;
         trader.freeze();
         trade_for(dice.any_scale(1ms, 4s));
         trader.thaw();
