@@ -136,6 +136,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [One instant, and following the logs](backup-cuts.md)
 - [A backup at one instant](a-backup-at-one-instant.md)
 - [The archive](archive.md)
+- [What a view says of streams that have ended](ended-streams.md)
 - [A cut with no waiting](a-cut-with-no-waiting.md)
 - [Which folder an archiver may write to](archivers-folder.md)
 - [One restore decides by the files](one-restore.md)
