@@ -30,10 +30,10 @@ The large risks were stories that fail with no mutant, and ten of those were not
 | `TheIndexFillsToItsLastSlots` | 97 of 100 | 200 of 200 | Of 264 keys, 228 to 248 found one of the 256 slots, and the limit of 231 lay inside that spread. **The limit is replaced.** Each refused key must now have all three of its buckets full, and of 320 keys 236 must fit, where 242 to 256 did. A put gets 5 ms and not 20, because the servers stop serving soon after the keeper's death. |
 | `AHomeIsToBeAStandbyAndHasNoRoomForASecondCopy` | 298 of 300 | 600 of 600 | It took for granted that shard 1 is the one to move. It now asks the same of whichever shard does. |
 | The three `…MeetsAGarbledSlot` | 999 of 1,000 | | The product was wrong: the client took a garbled slot for a lost one. `1a1a8ec8` mends that. |
-| `EveryKeeperHelps` | 88 of 90 | **open** | The slow owner sends about as many bytes as each helper, though their links are five times as fast. The rebuild takes 1,200 to 1,880 ms, and may take 1,754. |
+| `EveryKeeperHelps` | 88 of 90 | 700 of 700 | The product was wrong: [a helper idled while another server had offers](bugs/helper-idles-beside-offers.md). |
 | `LostPacketsAreNotTakenForOverload` | 399 of 400 | **open** | A client with 79 gets in flight was refused. By the code, a run of lost packets can pass for a standing queue in `Backlogs`. |
 
-The last two look like faults of the product, so their stories are as they were.
+The last two looked like faults of the product, so their stories are as they were.
 
 ## Mutants
 

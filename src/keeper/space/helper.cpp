@@ -11,7 +11,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenLooks = 500ms;
-// At a server that has had an offer within the time above.
+// At all servers of a group that has had an offer within the time above. The next may lie on any of them.
 constexpr Duration kBetweenEagerLooks = 10ms;
 constexpr Duration kSilence = 2s;
 // A helper that can do nothing must not take the offers from those that can.
@@ -42,8 +42,7 @@ class Helper final : public KeeperHost::Running {
   }
 
  private:
-  struct Server {
-    bool visiting = false;
+  struct Group {
     Time eager_until;
   };
   struct Job {
@@ -65,7 +64,7 @@ class Helper final : public KeeperHost::Running {
     }
   }
 
-  // Returns whether any server has had an offer lately.
+  // Returns whether any group has had an offer lately.
   bool look(bool at_all) {
     const auto health = board_.read();
     const Spec& spec = health->spec;
@@ -77,22 +76,22 @@ class Helper final : public KeeperHost::Running {
     bool any = false;
     for (const ServerSpec& listed : spec.servers) {
       if (listed.draining || health->dead.contains(listed.address)) continue;
-      const Server& server = servers_[listed.address];
-      const bool eager = env_.now() < server.eager_until;
+      Group& group =
+          groups_[TESSERA_MUTANT(eager_at_one_server) ? &listed - spec.servers.data() : listed.group];
+      const bool eager = env_.now() < group.eager_until;
       any = any || eager;
-      if (server.visiting || !is_free() || !(eager || at_all)) continue;
+      if (visiting_.contains(listed.address) || !is_free() || !(eager || at_all)) continue;
       std::vector<ShardId> shards;
       for (ShardId shard{}; shard < spec.shard_groups.size(); ++shard) {
         if (spec.shard_groups[shard] == listed.group) shards.push_back(shard);
       }
-      tasks_.spawn(visit(listed.address, std::move(shards)));
+      tasks_.spawn(visit(group, listed.address, std::move(shards)));
     }
     return any;
   }
 
-  Task<> visit(std::string address, std::vector<ShardId> shards) {
-    Server& server = servers_[address];
-    server.visiting = true;
+  Task<> visit(Group& group, std::string address, std::vector<ShardId> shards) {
+    visiting_.insert(address);
     const std::shared_ptr<Link> link = peers_.at(address).shared_link();
     RegionHeader header;
     std::vector<LoanNotice> notices(shards.size());
@@ -105,14 +104,14 @@ class Helper final : public KeeperHost::Running {
       std::erase_if(notices, [&](LoanNotice each) { return each.first >= each.end || each.end > extents; });
       // The helpers begin with different shards.
       for (size_t left = notices.size(), next = env_.random(); left > 0 && is_free(); --left)
-        co_await take_offers(server, link, notices[next++ % notices.size()]);
+        co_await take_offers(group, link, notices[next++ % notices.size()]);
     }
     // A link must not be destroyed from inside its own event.
     co_await sleep_for(env_, 0ns);
-    server.visiting = false;
+    visiting_.erase(address);
   }
 
-  Task<> take_offers(Server& server, std::shared_ptr<Link> link, LoanNotice notice) {
+  Task<> take_offers(Group& group, std::shared_ptr<Link> link, LoanNotice notice) {
     std::vector<ExtentEntry> entries(notice.end - notice.first);
     Round round;
     round.read(*link, directory_.extent_entry(notice.first), mutable_bytes_in(entries));
@@ -120,13 +119,13 @@ class Helper final : public KeeperHost::Running {
     for (uint32_t i = 0; i < entries.size() && is_free(); ++i) {
       const LoanState state = LoanState::of(entries[i]);
       // Where others have been quicker, more offers will follow.
-      if (state.stage != LoanState::kNotLent) server.eager_until = env_.now() + kBetweenLooks;
+      if (state.stage != LoanState::kNotLent) group.eager_until = env_.now() + kBetweenLooks;
       if (state.stage == LoanState::kOffered)
-        tasks_.spawn(work(server, {link, entries[i].shard(), notice.first + i, state.number}));
+        tasks_.spawn(work(group, {link, entries[i].shard(), notice.first + i, state.number}));
     }
   }
 
-  Task<> work(Server& server, Job job) {
+  Task<> work(Group& group, Job job) {
     ++jobs_;
     const LoanState taken{job.link->welcome().connection, LoanState::kTaken};
     if (co_await swap(job, {job.ticket, LoanState::kOffered}, taken) || TESSERA_MUTANT(help_unasked)) {
@@ -138,7 +137,7 @@ class Helper final : public KeeperHost::Running {
     }
     co_await sleep_for(env_, 0ns);
     --jobs_;
-    server.eager_until = env_.now() + kBetweenLooks;
+    group.eager_until = env_.now() + kBetweenLooks;
     news_.notify();
   }
 
@@ -200,7 +199,8 @@ class Helper final : public KeeperHost::Running {
   Peers peers_;
   SpareLinks spare_{env_, geometry_};
   Signal news_{env_};
-  std::map<std::string, Server> servers_;
+  std::map<uint32_t, Group> groups_;
+  std::set<std::string> visiting_;  // Addresses.
   std::vector<Scratch> scratches_;
   int jobs_ = 0;
   Time rests_until_;

@@ -1,5 +1,6 @@
 #include "format/loan.h"
 #include "sim/audit.h"
+#include "sim/races.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -268,6 +269,26 @@ void every_keeper_helps(Stage& stage) {
   await_rest(stage);
 }
 
+// The offers lie on several servers, and the first of them to answer keeps the helper busy. The shard's
+// keeper offers more than the helper can make, so nothing but a block's time lies between two that it takes.
+void a_helper_goes_on_at_another_server(Stage& stage) {
+  fill(stage, 12'000);
+  KeeperProcess& owner = stage.keeper();
+  add_helpers(stage, 1).front()->machine.link_bytes_per_ms = 10'000;
+  owner.machine.link_bytes_per_ms = 2000;
+  owner.helper_thread().stall(1h);
+  fullest(stage).kill();
+  stage.until_probe("offer taken");
+  Duration last = stage.world.now();
+  Duration longest{};
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "offer taken")
+      longest = std::max(longest, stage.world.now() - std::exchange(last, stage.world.now()));
+  });
+  until_rebuilt(stage, 5s);
+  expect(longest < 120ms, fmt::format("the helper does not take {} ms to find an offer", longest / 1ms));
+}
+
 // The first verb of a message, as it leaves.
 struct Caught {
   ServerProcess* server = nullptr;
@@ -510,6 +531,10 @@ std::vector<Story> rebuild_stories() {
       {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
       {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
       {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
+      {"AHelperGoesOnAtAnotherServer",
+       raced<a_helper_goes_on_at_another_server, 3>,
+       large(64 * kKiB),
+       {"eager_at_one_server"}},
       {"AHelperWritesLate", a_helper_writes_late<false>, kSmall, {"take_back_without_cut"}},
       {"AHelperOfADeadKeeperWritesLate", a_helper_writes_late<true>, kSmall, {"free_loan_without_cut"}},
       {"AHelperIsPaused", a_helper_is_paused, kSmall, {}},
