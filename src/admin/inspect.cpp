@@ -482,6 +482,18 @@ class Inspection {
       return "too few servers of its group would be left without " + member.address +
              (lack ? "; " + *lack : "");
     }
+    // A keeper that is told that a server which is down may be up gives that one's rack its votes back.
+    std::set<std::string> down;
+    for (const Member& each : view.members) {
+      if (!each.up && !view.is_displaced(each)) down.insert(each.address);
+    }
+    if (!down.empty() && member.up) {
+      View next = view;
+      next.voters = elect_voters(view, down);
+      if (!next.voters.empty() && quorum_can_lose(next, others) < 0)
+        return "too few votes might be left without " + member.address + ", while " + *down.begin() +
+               " is down";
+    }
     return std::nullopt;
   }
 

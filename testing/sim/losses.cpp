@@ -2,6 +2,7 @@
 
 #include "admin/accept_loss.h"
 #include "admin/admin.h"
+#include "admin/control_status.h"
 #include "format/directory.h"
 #include "format/hash.h"
 #include "keeper/failover/drafts.h"
@@ -80,7 +81,9 @@ Task<> Losses::watch() {
     } else if (ending_ && status.whole && status.total.counted != 0 &&
                std::ranges::all_of(status.shards,
                                    [](const ShardStatus& shard) { return shard.loss_under_way == 0; })) {
-      watching_ = false;
+      // The keepers may have yet to hear of the last loss, which fails any sync that it overtakes.
+      const ControlStatus control = co_await inspect_control(*cluster_.coordinator, status);
+      watching_ = control.spec_serial == 0 || status.followed_serial < control.spec_serial;
     }
   }
 }
