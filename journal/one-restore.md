@@ -42,11 +42,15 @@ A wrong "the backup is newer" loses synced writes, and a wrong "the archive is n
 | `slow-backup-passes-for-newer` | A backup is dated when its last change has been written out, which through a slow pipe is seconds after its instant. |
 | `slow-clocks-make-a-backup-newer` | The clocks were an hour ahead at the backup, and right after a power cut. |
 
-Dating a backup earlier would not mend the files that exist. Letting the archive win within a margin of seconds would take an archive that had just been turned off. But both files hold batches of the same passes, whose numbers rise within a shard. So the backup is newer only if it has a later pass in every shard, and in the cluster's own archive no earlier term. A scan has no passes, and goes by its start.
+Dating a backup earlier would not mend the files that exist. Letting the archive win within a margin of seconds would take an archive that had just been turned off. But both files hold batches of the same passes, whose numbers rise within a shard. So the backup is newer only if it has a later pass in every shard, and in the cluster's own archive no earlier term. A scan has no passes, and only the time of its start.
 
 After a loss of some keys the archive always comes first, since only it can tell which keys were deleted. So there the restore asks for `--allow-older` if the backup is ahead in any shard (`refill-ignores-a-newer-backup`).
 
-That test also found two mistakes of an operator that a restore in parts does not catch, since parts leave no record. They keep the keys that a part of another backup has left, and `--finish --without-archive` gives up the keys that parts with `--archive` have left out. 0.4.0 did the same.
+A scan does not pass the cluster's own archive if etcd lists its prefixes, as in 0.4.0. Elsewhere it rests on most servers' clocks having been right.
+
+## Parts
+
+That test also found two wrong answers after a restore in parts, which leave no record. The keys that a part of another backup had left stayed, and `--finish --without-archive` gave up the keys that parts with `--archive` had left out. A part cannot tell its share of the cluster's keys, because a backup does not hold its cluster's hash seed. So after a loss of everything `--finish` takes the backup too. It reads all of it, writes the keys that are missing, and deletes those that neither source has. That also makes up for a part that was forgotten. It costs one machine a reading of the backup, and a list of all keys in memory.
 
 ## The declared choice
 

@@ -84,11 +84,17 @@ Lead lead_of_backup(const Order& order, const Files& files) {
 
 // Whatever the cluster holds is from an earlier try, and is replaced.
 Plan plan_for_all(const Situation& situation, const Order& order, const Files& files) {
-  const bool backup_is_newer = lead_of_backup(order, files) == Lead::kAll;
+  // Only a clock dates a scan, so it does not pass an archive that etcd vouches for.
+  const bool is_vouched_for = files.backup.empty() && order.archive_is_own && files.archived &&
+                              !situation.listed.empty() && covers(situation.listed, *files.archived);
+  const bool backup_is_newer = !is_vouched_for && lead_of_backup(order, files) == Lead::kAll;
   const bool takes_archive = order.archive && !backup_is_newer;
   const Prefixes whole = takes_archive ? files.archived.value_or(Prefixes()) : Prefixes();
-  if (order.in_parts && order.archive && backup_is_newer)
-    return refuse("The backup is newer than the archive, so give each part and --finish --without-archive");
+  if (order.finish && !order.backup && situation.holds_other_keys && !order.overwrite) {
+    return refuse(
+        "An earlier restore has left keys. After parts, name their backup, as in `tessera restore BACKUP "
+        "--finish`. To delete those keys, pass --overwrite");
+  }
   // Either etcd is older than the archive, or the prefix was dropped and a backup may be newer.
   const bool is_listed =
       situation.listed.empty() ? covers(whole, kEveryKey) : covers(situation.listed, whole);
@@ -100,13 +106,15 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
   }
 
   Plan plan;
-  if (order.backup) plan.steps.push_back({Kind::kLoadBackup, Manner::kUnseen, kEveryKey, whole});
-  // A part cannot tell the keys of the other parts from those of an earlier try.
+  if (order.backup)
+    plan.steps.push_back(
+        {Kind::kLoadBackup, order.finish ? Manner::kMissing : Manner::kUnseen, kEveryKey, whole});
+  // A part cannot tell the keys of the other parts from those of an earlier try, so --finish does that.
   if (order.in_parts) return plan;
   // It comes second, because it can have later keys of a prefix that was being added.
   if (takes_archive) plan.steps.push_back({Kind::kLoadArchive, Manner::kUnseen});
-  if (order.backup || order.archive)
-    plan.steps.push_back({.kind = Kind::kDeleteRest, .prefixes = order.backup ? kEveryKey : whole});
+  plan.steps.push_back(
+      {.kind = Kind::kDeleteRest, .prefixes = order.backup || order.finish ? kEveryKey : whole});
   if (order.archive && backup_is_newer && files.backup.empty())
     plan.steps.push_back({Kind::kAddArchivedIds, Manner::kLost});
   plan.steps.push_back(ends_loss(situation, order, whole) ? Step{Kind::kSettle}

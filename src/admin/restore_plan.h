@@ -25,6 +25,7 @@ struct Situation {
   Prefixes listed;                 // That the spec archives.
   std::optional<Prefixes> refill;  // See Spec::refill. It can be of an earlier loss that is still open.
   bool others_are_absent = false;  // See OtherKeys.
+  bool holds_other_keys = false;   // Beyond the archive's, from parts or an earlier try.
   bool has_had_a_loss = false;
   bool is_made_for_restore = false;  // See Spec::starts_lost.
 };
@@ -33,7 +34,7 @@ struct Situation {
 struct Order {
   bool backup = false;
   bool archive = false;
-  bool finish = false;  // No further restore follows.
+  bool finish = false;  // No further restore follows. With a backup, its parts have come first.
   bool without_archive = false;
   bool in_parts = false;
   bool chooses = false;  // It names keys or prefixes.
@@ -67,7 +68,8 @@ struct Step {
     kAbsentOrLost,
     kAll,
     kLost,
-    kUnseen,  // All, but only while its shard answers "lost" for every key.
+    kUnseen,   // All, but only while its shard answers "lost" for every key.
+    kMissing,  // The same, but it passes over those that were there before the first step.
   };
 
   Kind kind{};

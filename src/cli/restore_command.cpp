@@ -117,6 +117,7 @@ class Restoration {
     require(check_order(situation_, order()));
     require_a_choice_for_existing_keys();
     const recovery::Files files = read_files();
+    situation_.holds_other_keys = holds_other_keys(files);
     const recovery::Plan plan = plan_restore(situation_, order(), files);
     require(plan.verdict);
     carry_out(plan, files);
@@ -149,6 +150,17 @@ class Restoration {
                     "the cluster already has keys, so nothing was restored. Pass --overwrite to "
                     "replace those that the file also has, or --keep-existing to leave them");
     }
+  }
+
+  bool holds_other_keys(const recovery::Files& files) const {
+    if (situation_.stage != Stage::kAllLost || !flags_.finish || backup_ != nullptr) return false;
+    const Prefixes archived = files.archived.value_or(Prefixes());
+    bool has_found = false;
+    sweep(settings_for(Step::Manner::kUnseen, config_.client, loss_), "", Sweep::kAllKeys, [&](Bytes key) {
+      has_found = has_found || !has_prefix(archived, key);
+      return false;
+    });
+    return has_found;
   }
 
   recovery::Files read_files() {
@@ -248,8 +260,9 @@ class Restoration {
     } else if (last.kind == Step::Kind::kOpen) {
       std::cout << cli::kOthersAwaitBackup << ".\n";
     } else if (loss_.number != 0 && flags_.part.count > 1) {
-      std::cout << "Once all the parts are done, run `tessera restore --finish` with the same --archive or "
-                   "--without-archive.\n";
+      std::cout
+          << "Once all the parts are done, run `tessera restore BACKUP --finish` with the same --archive or "
+             "--without-archive.\n";
     } else if (last.kind == Step::Kind::kLoadBackup && !last.left_out.empty()) {
       std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
                    "deleted.\n";
@@ -271,6 +284,8 @@ void run_restore(const Flags& flags) {
   std::optional<Origin> first;
   std::optional<Origin> beside;
   if (!flags.names.empty()) first.emplace(flags.names, secret);
+  if (first && first->is_archive() && flags.finish)
+    throw Failure(TESSERA_INVALID, "--finish takes the archive with --archive");
   if (first && flags.check) return check(flags, *first);
   if (!flags.archives.empty()) beside.emplace(flags.archives, secret);
   if (beside && (!beside->is_archive() || (first && first->is_archive())))
@@ -288,7 +303,7 @@ void tessera::cli::add_restore_command(CLI::App& app) {
   CLI::App& command = backup::add_bulk_command(
       app, "restore", "Check a backup or an archive, then write its keys to the cluster", *flags,
       [flags] { backup::run_restore(*flags); });
-  CLI::Option* names = command.add_option(
+  command.add_option(
       "FILE", flags->names,
       "A backup's files or folders, - for standard input, or each archiver's folder or HOST:PORT");
   CLI::Option* overwrite =
@@ -328,6 +343,6 @@ void tessera::cli::add_restore_command(CLI::App& app) {
       .add_flag("--finish", flags->finish,
                 "End a loss after a restore in parts, or with no backup. The keys that are still lost become "
                 "absent")
-      ->excludes(names, check, overwrite)
+      ->excludes(check)
       ->excludes("--part", "--key", "--prefix", "--all");
 }

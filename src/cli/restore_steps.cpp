@@ -34,7 +34,7 @@ class IdsOnly final : public Source {
 ClientSettings settings_for(Manner manner, ClientSettings settings, const cli::OpenLoss& loss) {
   settings.last_loss = loss.last_number;
   settings.refills = manner == Manner::kLost;
-  settings.replaces = manner == Manner::kUnseen;
+  settings.replaces = manner == Manner::kUnseen || manner == Manner::kMissing;
   return settings;
 }
 
@@ -75,14 +75,14 @@ void StepTaker::take(const recovery::Plan& plan) {
 
 void StepTaker::load(const Step& step, Source& source) {
   const ClientSettings client = settings_for(step.manner, job_.config.client, loss_);
-  const bool replaces = step.manner == Manner::kUnseen;
+  const bool replaces = client.replaces;
   if (job_.sweeps_ids && !replaces && step.manner != Manner::kLost)
     sweep(client, "", Sweep::kIdsOfAbsentKeys, std::bind_front(&Step::has, &step));
   const auto passes = [&, has_rest = !rest_.empty()](Bytes key) {
     if (!step.has(key)) return false;
     if (has_rest) {
       const std::scoped_lock held(mutex_);
-      rest_.erase(std::string(key));
+      if (rest_.erase(std::string(key)) != 0 && step.manner == Manner::kMissing) return false;
     }
     return true;
   };

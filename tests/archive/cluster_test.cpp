@@ -8,6 +8,7 @@
 #include <regex>
 #include <thread>
 
+#include "cli/admin.h"
 #include "support/local_cluster.h"
 #include "tessera/tessera.hpp"
 
@@ -162,6 +163,36 @@ TEST(Archive, ServesItsKeysAfterPowerCutsWhileThoseOfABackupAreLost) {
   EXPECT_EQ(client.get("item:first").value, "new");
   EXPECT_TRUE(client.get("item:sold").absent());
   EXPECT_TRUE(client.get("match").absent());
+}
+
+// So it is in a cluster that 0.4.0 has set up.
+TEST(Archive, WithNoChoiceForOtherKeysLetsThemAwaitABackupOnceThereIsOne) {
+  const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
+  cluster.start("archiver-0");
+  std::string error;
+  cli::Admin(load_config(cluster.config(), error).value()).edit([&](Spec& spec) {
+    spec.archiving = {{cluster.address("archiver-0")}, {"item:"}};
+    return Failure();
+  });
+  const auto answer_after_a_cut = [&](bool backs_up) {
+    // The second returns once the keepers have reported, by when their views list the streams.
+    for (int times = 0; times < 2; ++times) {
+      EXPECT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+                  exits_with(0));
+    }
+    EXPECT_THAT(cluster.tessera({"put", "profile", "old"}), exits_with(0));
+    // Only the archiver's disk hears of it.
+    if (backs_up) {
+      cluster.stop("etcd");
+      EXPECT_THAT(cluster.tessera({"backup", cluster.dir() / "backup"}), exits_with(0));
+    }
+    EXPECT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
+    for (const std::string& node : kill_all_at_once(cluster)) cluster.start(node);
+    EXPECT_TRUE(support::eventually([&] { return cluster.tessera({"get", "item:kept"}).out == "new"; }));
+    return cluster.tessera({"get", "profile"});
+  };
+  EXPECT_THAT(answer_after_a_cut(false), exits_with(1));
+  EXPECT_THAT(answer_after_a_cut(true).err, HasSubstr("restore"));
 }
 
 TEST(Archive, ThatHasFallenBehindIsNotLoadedAtASecondPowerCut) {

@@ -168,8 +168,7 @@ class Search {
                         .allows_older = true,
                         .archive_is_own = !world.etcd.is_made_for_restore};
       if ((order.backup && world.backup == kNone) || (order.archive && !has_archive) ||
-          (order.finish ? order.backup || order.in_parts || order.chooses
-                        : !order.backup && !order.archive) ||
+          (order.finish ? order.in_parts || order.chooses : !order.backup && !order.archive) ||
           (order.chooses && (order.in_parts || !recovery::awaits_archive({.stage = world.stage}))))
         continue;
       carry_out(world, order);
@@ -214,9 +213,10 @@ class Search {
 
   void take(const Step& step, World& world, bool& is_written) const {
     const auto load = [&](uint8_t value) {
-      const bool may = step.manner == Manner::kLost
-                           ? world.is_lost
-                           : step.manner != Manner::kAbsentOrLost || world.value == 0;
+      const bool may = step.manner == Manner::kLost ? world.is_lost
+                                                    : step.manner == Manner::kUnseen ||
+                                                          step.manner == Manner::kAll || world.value == 0;
+      is_written = is_written || (step.manner == Manner::kMissing && value != 0 && step.has(key_));
       if (value == 0 || !step.has(key_) || !may) return;
       world.value = value;
       world.is_lost = false;
@@ -313,8 +313,9 @@ TEST(RestorePlan, TakesABackupForNewerOnlyIfItIsAheadInEveryShard) {
   // A late date proves nothing, except for a scan, which has no other.
   EXPECT_TRUE(takes_archive(
       {.backup = {{first, 5, 99}, {second, 5, 199}}, .scan_began_ms = 900, .archive = archive}));
-  EXPECT_FALSE(takes_archive({.scan_began_ms = 900, .archive = archive}));
-  EXPECT_TRUE(takes_archive({.scan_began_ms = 150, .archive = archive}));
+  EXPECT_FALSE(takes_archive({.scan_began_ms = 900, .archive = archive}, false));
+  EXPECT_TRUE(takes_archive({.scan_began_ms = 150, .archive = archive}, false));
+  EXPECT_TRUE(takes_archive({.scan_began_ms = 900, .archive = archive}));
   // The clocks were ahead under an earlier keeper. Another cluster counts its terms anew.
   const Files earlier_term{.backup = {{first, 4, 900}, {second, 4, 900}}, .archive = archive};
   EXPECT_TRUE(takes_archive(earlier_term));

@@ -133,7 +133,10 @@ TEST_F(Backup, IsWrittenAndRestoredInParts) {
                 exits_with(0));
   EXPECT_EQ(Client({cluster.config()}).get("key:1").status, TESSERA_LOST);
   EXPECT_THAT(cluster.tessera({"restore", "--finish"}), exits_with(1));
-  ASSERT_THAT(cluster.tessera({"restore", "--finish", "--without-archive"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", "--finish", "--without-archive"}).err,
+              HasSubstr("BACKUP --finish"));
+  ASSERT_THAT(cluster.tessera({"restore", file, file + "-2", "--finish", "--without-archive"}),
+              exits_with(0));
   EXPECT_TRUE(contents_of(cluster) == contents);
 }
 

@@ -26,7 +26,7 @@ with Archived(shards=2) as cluster:
     steps = [ARCHIVERS.values(), (backup, "--part", "2/2", *beside())]
     for words in reversed(steps) if CONTROL else steps:
         cluster.run("restore", *words, "--keep-existing")
-    cluster.run("restore", "--finish", *beside())
+    cluster.run("restore", backup, "--finish", *beside())
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} backed-up keys are absent")

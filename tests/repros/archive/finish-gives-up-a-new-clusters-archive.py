@@ -30,7 +30,7 @@ with Archived(shards=4) as cluster:
     else:
         cluster.restore_parts(backup)
         cluster.run("restore", "--finish")
-        cluster.run("restore", "--finish", *beside())
+        cluster.run("restore", backup, "--finish", *beside())
     with cluster.client() as client:
         values = [client.get(key) for key in KEYS]
 old, absent = values.count(b"nothing"), values.count(None)

@@ -24,7 +24,7 @@ with Archived(shards=2) as cluster:
     cluster.must("sync", "inventory:ann")
     cluster.lose_etcd_too()
     cluster.restore_parts(backup)
-    cluster.must("restore", "--finish", *beside())
+    cluster.must("restore", backup, "--finish", *beside())
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} backed-up keys are absent")

@@ -29,7 +29,7 @@ with Archived(shards=2) as cluster:
     cluster.accept_loss()
     folders = [cluster.dir / node for node in ARCHIVERS]
     cluster.restore_parts(backup, folders)
-    cluster.must("restore", "--finish", *beside(folders))
+    cluster.must("restore", backup, "--finish", *beside(folders))
     with cluster.client() as client:
         absent = [client.get(key) for key in KEYS].count(None)
 verdict(absent == 0, f"{absent} of {len(KEYS)} backed-up keys are absent")
