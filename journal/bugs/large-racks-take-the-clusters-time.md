@@ -6,4 +6,4 @@
 
 **What mends it.** One empty server in place of a dead one makes half. A drain of the dead was tried first, and is refused, because each group had only three servers left for four columns.
 
-**The test changed.** The simulator's last crash demanded answers that the rule forbids. It still takes the same servers out. If they are over half, it now restarts the excess empty, and demands every answer as before. The seed passes with that change alone.
+**The test changed.** The simulator's last crash demanded answers that the rule forbids. It still takes the same servers out. If they are over half, a new client must first write and read a new plain key, and any other key may fail only for lack of the time. It then restarts the excess empty, and demands every answer as before. The three seeds that showed this pass with the restarts alone. With the largest racks made the victims, 26 of 4,000 seeds came here, and passed both steps.
