@@ -487,7 +487,7 @@ class Inspection {
     for (const Member& each : view.members) {
       if (!each.up && !view.is_displaced(each)) down.insert(each.address);
     }
-    if (!down.empty() && member.up) {
+    if (!down.empty() && member.up && !TESSERA_MUTANT(dead_rack_never_votes)) {
       View next = view;
       next.voters = elect_voters(view, down);
       if (!next.voters.empty() && quorum_can_lose(next, others) < 0)

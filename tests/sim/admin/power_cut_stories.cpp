@@ -386,6 +386,21 @@ void the_last_copy_answers_the_operator_late(Stage& stage) {
   stage.until_failover();
 }
 
+// By racks, the dead one has a third of the votes, and each server of the first a sixth.
+void a_rack_is_dark_and_may_get_its_votes_back(Stage& stage) {
+  stage.servers[2].kill();
+  stage.await("it has no vote", [&] {
+    return !stage.view().member_at(stage.servers[2].role.address)->up && stage.view().voters.size() == 3 &&
+           stage.view().former_voters.empty();
+  });
+  stage.world.run_for(5s);
+  const ClusterStatus status = stage.run(stage.inspect());
+  const Voter casting = std::ranges::max(stage.view().voters, {}, &Voter::weight);
+  expect(status.find(stage.view().member(casting.member)->address)->objection.has_value(),
+         "the server that would break the tie may not be stopped");
+  stage.servers[2].start();
+}
+
 bool all_streams_are_listed(const Stage& stage) {
   return std::ranges::all_of(std::views::values(stage.views()), [](const View& view) {
     return std::ranges::count_if(view.streams, &ListedStream::is_promise) == 2;
@@ -577,6 +592,10 @@ std::vector<Story> power_cut_stories() {
        the_last_copy_answers_the_operator_late,
        {},
        {"status_shares_a_link"}},
+      {"ARackIsDarkAndMayGetItsVotesBack",
+       a_rack_is_dark_and_may_get_its_votes_back,
+       {.servers = 4, .racks = "aabc"},
+       {"dead_rack_never_votes"}},
       {"ThePowerMayFailAgainJustAfterAColdStart",
        the_power_may_fail_again_just_after_a_cold_start,
        {},
