@@ -28,6 +28,9 @@ namespace tessera {
 
 constexpr uint32_t kBucketSlots = 8;
 constexpr uint32_t kMaxClaims = 63;
+// A slot whose claims are unknown is repaired with so many, and no writer releases a claim beyond them. So a
+// release from before the damage never takes back a claim that was made after the repair.
+constexpr uint32_t kRepairedClaims = 45;
 constexpr uint64_t kRecordAlignment = 8;
 constexpr uint64_t kAddressSpace = kRecordAlignment << 36;
 constexpr uint64_t kMaxVersion = (uint64_t{1} << 48) - 1;

@@ -25,6 +25,7 @@ void Number::take_held(const Route& route, SlotAt published) {
 }
 
 void Number::release() const {
+  if (base_.slot.claims() > kRepairedClaims && !TESSERA_MUTANT(release_high_claims)) return;
   TESSERA_PROBE("claim released");
   // Once, and from exactly the word that the claim made: any other word may be somebody else's claim.
   link_->cas(route_->slot_address(base_.index), route_->stored(base_.slot), route_->stored(seen_));

@@ -25,7 +25,8 @@ class Number {
   // it.
   bool lapsed() const { return link_->failed(); }
 
-  // Takes a granted claim back. Allowed only if no byte of a record has been sent under it.
+  // Takes a granted claim back, unless it is beyond kRepairedClaims. Allowed only if no byte of a record has
+  // been sent under it.
   void release() const;
   void forget() { link_.reset(); }
 

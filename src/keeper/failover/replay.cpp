@@ -6,11 +6,10 @@
 namespace tessera {
 namespace {
 
-// A damaged slot's claims are unknown. If its home stays, a stale client may yet release one, which must not
-// take back a new claim with the same count.
-Slot past_lost_claims(ShardOwner& owner, SlotAt repaired) {
-  const bool was_live = owner.damaged_slots().contains(repaired.index) && !repaired.slot.lost();
-  return was_live ? repaired.slot.with_claims(kMaxClaims / 4 * 3) : repaired.slot;
+// The copy may have been the home before, and whoever claimed the slot there may yet release that claim.
+Slot past_lost_claims(Slot repaired) {
+  return repaired.lost() || TESSERA_MUTANT(repair_drops_claims) ? repaired
+                                                                : repaired.with_claims(kRepairedClaims);
 }
 
 // Of two slots at one version, the one whose record has been folded wins, since its chunk may be free.
@@ -69,7 +68,7 @@ Task<bool> replay(ShardOwner& owner, SegmentTable& segments, const Copy& copy, s
       if (damaged && !co_await repair_slot(owner, segments, copy, newest, logged)) co_return false;
       if (rank(geometry, batch[i].slot) > rank(geometry, newest.slot)) newest = batch[i];
       if (damaged) {
-        newest.slot = past_lost_claims(owner, newest);
+        newest.slot = past_lost_claims(newest.slot);
         repaired.push_back(newest);
       }
       if (newest.slot.word() != (stored[i] ^ mask)) newer.push_back(newest);

@@ -67,6 +67,40 @@ void a_release_is_late_for_a_later_claim(Stage& stage) {
   expect_a_late_release_to_be_harmless(stage, ann);
 }
 
+// The claimant's chunk closes before it releases, so no seal cuts its connection.
+template <uint32_t kEarlierClaims>
+void a_release_is_late_for_a_repaired_slot(Stage& stage) {
+  stage.put(stage.client(), "sword", "unsold");
+  const uint32_t fingerprint = KeyHash("sword", stage.view().geometry().hash_seed).fingerprint();
+  const Copy home = stage.view().copies.front();
+  const std::vector<Slot> slots = stage.image().slots(home);
+  const auto index =
+      static_cast<SlotIndex>(std::ranges::find(slots, fingerprint, &Slot::fingerprint) - slots.begin());
+  const Stretch place{0, stage.image().layout.slot(index), kWordBytes};
+  const auto live = [&] { return stage.image().slots(home)[index]; };
+  overwrite(stage, place, bytes_of(live().with_claims(kEarlierClaims).word() ^ home.mask()));
+
+  ClientProcess& ann = stage.client("ann", 60s);
+  const auto put = stage.start(ann, {.op = TESSERA_PUT, .key = "sword", .value = "ann", .timeout = 900ms});
+  stage.await("the slot is claimed", [&] { return live().claims() > kEarlierClaims; });
+  ann.machine.pause();
+  stage.hold(stage.home(), ann);
+  ann.machine.resume();
+  stage.world.run_for(1300ms);
+  stage.finish(put);
+  stage.hold(ann, stage.home());
+  stage.release(stage.home(), ann);
+  stage.world.run_for(50ms);
+
+  // Any accepted loss makes the home replay its log, although no scrub has met the damage.
+  wipe(stage, place);
+  const Epoch replayed = stage.view().replayed_epoch;
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await("the log is replayed", [&] { return stage.view().replayed_epoch > replayed; });
+  expect(live().intact(), "the slot is repaired where it lies");
+  expect_a_late_release_to_be_harmless(stage, ann);
+}
+
 void all_that_follows_a_release_is_late(Stage& stage) {
   stage.put(stage.client(), "sword", "unsold");
   ClientProcess& ann = stage.client("ann");
@@ -648,6 +682,14 @@ std::vector<Story> write_stories() {
   return {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
       {"AReleaseIsLateForALaterClaim", a_release_is_late_for_a_later_claim, {}, {"release_any"}},
+      {"AReleaseIsLateForARepairedSlot",
+       a_release_is_late_for_a_repaired_slot<0>,
+       {.fold_age_ms = 60'000},
+       {"repair_drops_claims"}},
+      {"AReleaseOfAHighClaimIsLateForARepairedSlot",
+       a_release_is_late_for_a_repaired_slot<kRepairedClaims>,
+       {.fold_age_ms = 60'000},
+       {"release_high_claims"}},
       {"AllThatFollowsAReleaseIsLate", all_that_follows_a_release_is_late, {}, {"release_resent"}},
       {"AMarkOutlastsItsNeighboursAndItsHome", a_mark_outlasts_its_neighbours_and_its_home, {.slots = 8}, {}},
       {"APutOfAMarkedKeyFindsMemoryFull", a_put_of_a_marked_key_finds_memory_full, {}, {}},
