@@ -63,10 +63,13 @@ Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed
   const Pending awaited = [&](const ClusterStatus& status) -> std::optional<std::string> {
     for (const View& view : status.views) {
       const ShardStatus& shard = status.shards[view.shard];
-      // One that takes no writes until a keeper has acted must not hold up the recovery of the others.
-      const bool has_stopped = shard.unvouched || shard.index_lost || shard.log_lost || shard.lacks_quorum;
+      // Such a shard answers nobody until its keeper has heard of the loss that follows.
+      if (!shard.serving && (shard.index_lost || shard.log_lost || shard.lacks_quorum)) continue;
+      // Any other may go on with its gets, or resume, while a commit is on its way there.
+      const bool is_fenced = view.spec.losses_accepted >= number ||
+                             (!shard.serving && TESSERA_MUTANT(loss_passes_a_stopped_shard));
       const bool served = view.shard >= listed.shards.size() || serves(listed.shards[view.shard]);
-      if (shard.serving ? view.spec.losses_accepted < number : served && !has_stopped)
+      if (!is_fenced || (served && !shard.serving && !shard.unvouched))
         return "nothing is given up until shard " + std::to_string(view.shard) +
                " has ended its open transactions";
     }
@@ -75,6 +78,20 @@ Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed
   // `admin` would wait for every shard.
   Operator watcher(admin.env(), admin.coordinator(), admin.settings());
   co_return (co_await watcher.until(awaited, std::move(patience))).verdict;
+}
+
+std::optional<ShardId> find_undecided_shard(const ClusterStatus& status) {
+  uint64_t open = 0;
+  for (const View& view : status.views) {
+    if (view.losses_settled < view.losses_accepted) open = std::max(open, view.losses_accepted);
+  }
+  if (open == 0 || TESSERA_MUTANT(refill_before_a_replay)) return std::nullopt;
+  for (const View& view : status.views) {
+    const ShardStatus& shard = status.shards[view.shard];
+    const bool has_a_log = !view.copies.empty() && !shard.index_lost && !shard.log_lost;
+    if (has_a_log && (view.must_replay || view.spec.losses_accepted < open)) return view.shard;
+  }
+  return std::nullopt;
 }
 
 void settle_losses(uint64_t last, Spec& spec) {

@@ -20,9 +20,13 @@ Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings);
 void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec);
 
 // Call it between listing a loss and accepting it. It makes the transactions that are open unable to commit,
-// since their intents may be among what is lost. For that it accepts a loss of nothing, and waits until the
-// shards that serve have acted on it.
+// since their intents may be among what is lost. For that it accepts a loss of nothing, and waits until
+// every shard has acted on it that could serve without the loss that follows.
 Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed, Patience patience);
+
+// A shard whose replay may yet apply a commit from before an open loss. A refill must wait for it, or it
+// would undo that transaction's other half.
+std::optional<ShardId> find_undecided_shard(const ClusterStatus& status);
 
 // No restore will follow for the losses up to that one, so the keys that they gave up become absent.
 void settle_losses(uint64_t last, Spec& spec);

@@ -52,8 +52,11 @@ OpenLoss await_open_loss(const Config& config) {
   Admin admin(config);
   const auto given_up = [](const ClusterStatus& status) -> std::optional<std::string> {
     backup::check_interruption();
-    if (!is_being_given_up(status)) return {};
-    return "the keepers are still giving up what is lost";
+    if (is_being_given_up(status)) return "the keepers are still giving up what is lost";
+    if (const std::optional<ShardId> shard = find_undecided_shard(status))
+      return "shard " + std::to_string(*shard) +
+             " has yet to end the transactions that were open at the loss";
+    return {};
   };
   uint64_t loss = 0;
   const ClusterStatus status = admin.until(given_up, Waiting().patience(backup::kPatience));

@@ -139,6 +139,13 @@ void a_holder_that_the_keeper_missed_is_stopped(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+// As if the last keeper had died just after it had ended the open transactions.
+void store_an_acceptance_for_no_keeper(Stage& stage) {
+  const ClusterStatus listed = stage.await_status(
+      "something is unreadable", [](const ClusterStatus& status) { return status.shards[0].has_losses(); });
+  stage.edit([&](Spec& spec) { accept_listed_loss(listed, {.no_backup = true, .lasts = 3s}, spec); });
+}
+
 void an_acceptance_that_no_keeper_took_up_meets_a_later_outage(Stage& stage) {
   const auto holders = store_items(stage);
   const auto pause_two = [&](bool paused) {
@@ -147,7 +154,7 @@ void an_acceptance_that_no_keeper_took_up_meets_a_later_outage(Stage& stage) {
   };
   stage.keeper().kill();
   pause_two(true);
-  stage.accept_loss({.no_backup = true, .lasts = 3s});
+  store_an_acceptance_for_no_keeper(stage);
   pause_two(false);
   stage.world.run_for(5s);
   pause_two(true);
@@ -269,7 +276,7 @@ void the_word_that_there_is_no_backup_lapses(Stage& stage) {
   const uint64_t number = stage.accept_loss({});
   stage.await("the loss is given up", [&] { return stage.view().losses_accepted == number; });
   stage.keeper().kill();
-  stage.accept_loss({.no_backup = true, .lasts = 3s});
+  store_an_acceptance_for_no_keeper(stage);
   stage.world.run_for(5s);
   stage.add_keeper();
   stage.world.run_for(15s);

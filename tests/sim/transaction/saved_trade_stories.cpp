@@ -293,6 +293,83 @@ void an_intent_is_given_up_at_any_step_of_the_commit(Stage& stage) {
   expect(reader.get(anchor) == before, "no trade commits without its intent");
 }
 
+void cut_off_shard_1(Stage& stage, bool cuts) {
+  for (const KeeperProcess& keeper : stage.keepers) {
+    for (const ServerProcess& server : stage.servers) {
+      if (server.role.group == copy_of(stage, 1).role.group)
+        cuts ? stage.hold(keeper, server) : stage.release(keeper, server);
+    }
+  }
+}
+
+// The anchor's shard has lost its keeper, so it takes no new writes. A busy client goes on with its gets.
+void a_commit_is_on_its_way_to_a_shard_that_has_stopped(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.open_chunk_ms = spec.tuning.fold_age_ms = 60'000; });
+  give_each_shard_a_keeper(stage);
+  Trader owner(stage, {.silence = 60s});
+  Trader reader(stage);
+  const std::string anchor = key_in(stage, 1, "anchor");
+  const std::string other = key_in(stage, 0, "other");
+  const Stage::Pending trade = owner.submit(owner.prepare({anchor, other}), {.timeout_ms = 60'000});
+  stage.await("the other key has an intent", [&] { return has_guard(stage); });
+  stage.until_probe("logged");
+  owner.freeze();
+  owner.machine.pause();
+  cut_off_shard_1(stage, true);
+  reader.on_answer = [&](const Answer&) { reader.submit(step(TESSERA_GET, anchor)); };
+  reader.machine.link_delay = 20ms;
+  reader.submit(step(TESSERA_GET, anchor));
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->kill();
+  for (ServerProcess* server : copies) server->start();
+  stage.await_status("one shard is lost, and the other has stopped", [](const ClusterStatus& status) {
+    return status.shards[0].index_lost && status.shards[1].unvouched;
+  });
+  Timer reconnect(stage.operator_thread, [&] { cut_off_shard_1(stage, false); });
+  reconnect.after(15s);
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+  reader.on_answer = {};
+  const Answer before = reader.call(step(TESSERA_GET, anchor));
+  expect(before.status == TESSERA_OK, "the anchor can be read");
+  owner.thaw();
+  stage.world.run_for(15s);
+  owner.machine.resume();
+  stage.finish(trade);
+  expect(reader.get(anchor) == before.value, "no trade commits after its intent has been given up");
+}
+
+// The anchor's shard is fenced for the loss, and then stops with the commit in its log.
+void a_refill_would_come_before_a_commits_replay(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.open_chunk_ms = spec.tuning.fold_age_ms = 60'000; });
+  give_each_shard_a_keeper(stage);
+  Trader owner(stage, {.silence = 60s});
+  owner.submit(owner.prepare({key_in(stage, 1, "anchor"), key_in(stage, 0, "other")}));
+  stage.await("the other key has an intent", [&] { return has_guard(stage); });
+  stage.until_probe("logged");
+  owner.freeze();
+  owner.machine.pause();
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->kill();
+  for (ServerProcess* server : copies) server->start();
+  bool is_cut_off = false;
+  const ProbeWatch watch([&](std::string_view probe) {
+    if (probe == "heir committed" && !std::exchange(is_cut_off, true)) cut_off_shard_1(stage, true);
+  });
+  const uint64_t loss = stage.accept_loss({});
+  stage.await("the shard starts afresh",
+              [&] { return stage.view().awaits_restore() && stage.view().active; });
+  expect(!has_guard(stage, 1), "the commit is yet to be applied");
+  Timer reconnect(stage.operator_thread, [&] { cut_off_shard_1(stage, false); });
+  reconnect.after(5s);
+  stage.await_status("a refill may begin",
+                     [](const ClusterStatus& status) { return !find_undecided_shard(status); });
+  expect(has_guard(stage, 1), "a refill begins only once the commit has been applied");
+  stage.edit([&](Spec& spec) { spec.losses_settled = loss; });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
+  stage.ledger.history.clear();
+}
+
 // Each trader has slept through a loss, and dies in its next trade.
 void traders_sleep_through_a_loss(Stage& stage, bool names_versions) {
   std::deque<Trader> sleepers;
@@ -368,6 +445,14 @@ std::vector<Story> saved_trade_stories() {
        an_intent_is_given_up_at_any_step_of_the_commit<true>,
        kTwoGroups,
        {"loss_before_its_fence"}},
+      {"ACommitIsOnItsWayToAShardThatHasStopped",
+       a_commit_is_on_its_way_to_a_shard_that_has_stopped,
+       kTwoGroups,
+       {"loss_passes_a_stopped_shard"}},
+      {"ARefillWouldComeBeforeACommitsReplay",
+       a_refill_would_come_before_a_commits_replay,
+       kTwoGroups,
+       {"refill_before_a_replay"}},
       {"ABackupSplitsNoTrade", a_backup_splits_no_trade, kTwoGroups},
       {"AnArchivedTradesFinishIsLostWithItsShard",
        a_finish_is_lost_with_its_shard,
