@@ -6,8 +6,8 @@
 
 **Cause.** Each client rounds its clock and takes it as exact, so the other could delete a key a millisecond before this one's latest time.
 
-**Fix.** A transaction allows 3 ms for that. A client whose clock is further ahead, and still fits its readings over a slow link, can pass it.
+**Fix.** A transaction allows 3 ms for that. A client whose clock was further ahead could pass that, so now [the horizon shows it](../horizons-in-transactions.md).
 
 **Cost.** A transaction may wait 3 ms at an expiry.
 
-**Tests.** The story `ARivalExpiresOneOfTwoKeysFirst`, which fails with the mutant `rivals_clock_is_exact`, and the script.
+**Tests.** The story `ARivalExpiresOneOfTwoKeysFirst`, and the script.

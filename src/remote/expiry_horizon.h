@@ -4,6 +4,9 @@
 // expired must not come back for the other, so the first raises the horizon on all the shard's copies before
 // it answers, and everyone treats a record as expired once the home's horizon covers it. That needs no room
 // in the log.
+//
+// Whoever deletes an expired value raises it too. A transaction reads it behind each of its keys, and so
+// learns by which time any of them may have been expired, however far another client's clock is ahead.
 #pragma once
 
 #include <memory>

@@ -33,6 +33,7 @@ void Get::read_overflow_bucket() {
   candidate_.index = route().layout.buckets(hash_).back();
   round.read_in_place(home(), route().slot_address(candidate_.index), kBucketSlots * kWordBytes, slots_[0]);
   extras_->anchors.read(round, home(), route(), hash_);
+  if (is_for_transaction()) read_horizon(round);
   await_home<&Get::after_slots>();
 }
 

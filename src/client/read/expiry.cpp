@@ -21,22 +21,27 @@ std::optional<int64_t> HorizonRead::expired_through_ms(Cluster& cluster, const J
   return std::max(time->earliest_ms, horizon);
 }
 
+Task<bool> declare_expired(Shard& shard, std::shared_ptr<Route> route, Time begin, int64_t through_ms) {
+  if (route->raised_horizon_ms >= through_ms) co_return true;
+  // Going further spares the requests that meet other expired keys.
+  const ClusterTime time =
+      shard.cluster().time().at(begin, begin).value_or(ClusterTime{through_ms, through_ms});
+  const int64_t to_ms = std::max(time.earliest_ms, through_ms);
+  std::vector<std::shared_ptr<Link>> kept;
+  std::vector<Link*> links;
+  for (const Replica& replica : route->replicas)
+    links.push_back(kept.emplace_back(replica.peer->shared_link()).get());
+  if (!co_await raise_horizon(links, to_ms, time.latest_ms)) co_return false;
+  // If the epoch still stands behind the raise, any later failover carries the horizon to its new copies.
+  if (!co_await shard.confirm(route, shard.cluster().moment(), Shard::Trust::kExact)) co_return false;
+  route->raised_horizon_ms = std::max(route->raised_horizon_ms, to_ms);
+  co_return true;
+}
+
 Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen,
                             Fetched expired) {
-  if (route->raised_horizon_ms < expired.record.expires_at_ms) {
-    const std::optional<ClusterTime> time = shard.cluster().time().at(job.begin.time, job.begin.time);
-    if (!time) co_return Fetch::kTrouble;
-    const int64_t to_ms = std::max(time->earliest_ms, expired.record.expires_at_ms);
-    std::vector<std::shared_ptr<Link>> kept;
-    std::vector<Link*> links;
-    for (const Replica& replica : route->replicas)
-      links.push_back(kept.emplace_back(replica.peer->shared_link()).get());
-    if (!co_await raise_horizon(links, to_ms, time->latest_ms)) co_return Fetch::kTrouble;
-    // If the epoch still stands behind the raise, any later failover carries the horizon to its new copies.
-    if (!co_await shard.confirm(route, shard.cluster().moment(), Shard::Trust::kExact))
-      co_return Fetch::kTrouble;
-    route->raised_horizon_ms = std::max(route->raised_horizon_ms, to_ms);
-  }
+  if (!co_await declare_expired(shard, route, job.begin.time, expired.record.expires_at_ms))
+    co_return Fetch::kTrouble;
 
   // A writer reads the horizon behind its claim. So one that has not claimed yet will find the key expired.
   for (Duration pause = kFirstPause; !job.abandoned; pause = std::min(2 * pause, kLongestPause)) {

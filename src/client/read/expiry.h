@@ -16,6 +16,7 @@ class HorizonRead {
   // must not precede the READ that showed their slots, or a record that was published after its own expiry
   // would pass for alive.
   std::optional<int64_t> expired_through_ms(Cluster& cluster, const Job& job, Time seen_at) const;
+  Word word() const { return word_; }
 
  private:
   Word word_;
@@ -28,6 +29,9 @@ inline bool may_expire(const Record& record) {
 
 // A reader that has had Fetch::kChanged more often than this takes a turn among the key's writers.
 constexpr uint32_t kMostExpiriesMissed = 1;
+
+// Raises the horizon on all the route's copies to a time that has passed, unless this client has done so.
+Task<bool> declare_expired(Shard& shard, std::shared_ptr<Route> route, Time begin, int64_t through_ms);
 
 // Makes the expiry of the sighted record final. Fetch::kFound means that the key may be reported as absent,
 // and Fetch::kChanged that its slot must be read again.

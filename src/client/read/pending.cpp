@@ -53,6 +53,7 @@ Sight Get::sight_of(const Record& record, const Buffer& bytes) const {
 
 void Get::end_sight(Cause cause, tessera_version stamp) {
   if (!abandoned()) {
+    cluster().time().note_horizon(extras_->horizon.word());
     extras_->sight->stamp = stamp;
     extras_->sight->end(cause);
   }

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "client/routing/cluster.h"
 #include "format/vote_only.h"
+#include "remote/expiry_horizon.h"
 
 namespace tessera {
 namespace {
@@ -24,6 +25,16 @@ std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
 
 // A dead server keeps its say until an operator drains it, or a few deaths would make wrong clocks a
 // majority.
+void Timekeeping::note_horizon(Word word) {
+  if (word == Word{} || word == horizon_ || TESSERA_MUTANT(transaction_ignores_horizons)) return;
+  const int64_t now_ms = peers_.sender().clock().latest_unix_ms(cluster_.env().now());
+  if (tessera::horizon_ms(word, now_ms) > tessera::horizon_ms(horizon_, now_ms)) horizon_ = word;
+}
+
+int64_t Timekeeping::horizon_ms() const {
+  return tessera::horizon_ms(horizon_, peers_.sender().clock().latest_unix_ms(cluster_.env().now()));
+}
+
 void Timekeeping::follow(const std::vector<const View*>& views) {
   ClusterClock::Servers servers;
   std::set<std::string> living;

@@ -24,6 +24,10 @@ class Timekeeping {
   // The time at the instant `at`, for a request that began at `begin`, if it is known.
   std::optional<ClusterTime> at(Time begin, Time at) { return peers_.sender().clock().agreed(begin, at); }
   bool is_known(Time begin) { return at(begin, begin).has_value(); }
+  // Call it with a home's expiry horizon that was read behind a key of a transaction.
+  void note_horizon(Word word);
+  // The highest of those. Some client has taken that time to have passed, whatever this one's clock says.
+  int64_t horizon_ms() const;
   // Asks every server, unless that was done lately. Returns once one has answered, or after a little while.
   Task<> ask();
   // Returns once the time is known, or no server is left to answer, or at the deadline.
@@ -35,6 +39,7 @@ class Timekeeping {
 
   Cluster& cluster_;
   Peers& peers_;
+  Word horizon_;
   std::set<std::string> asking_;
   Time ask_again_at_ = Time::min();
   Signal answered_{peers_.sender().env};

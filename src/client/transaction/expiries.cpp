@@ -11,8 +11,8 @@ namespace {
 constexpr int64_t kNever = INT64_MAX;
 constexpr Cause kExpiring{kAborted, "a value that the transaction had tested was expiring"};
 
-bool may_have_passed(int64_t expiry_ms, ClusterTime now) {
-  return expiry_ms <= now.latest_ms + (TESSERA_MUTANT(rivals_clock_is_exact) ? 0 : kClockRoundingMs);
+bool may_have_passed(int64_t expiry_ms, ClusterTime now, Cluster& cluster) {
+  return expiry_ms <= rivals_time_ms(now, cluster.time().horizon_ms());
 }
 
 }  // namespace
@@ -33,12 +33,12 @@ bool Transaction::may_outlast_a_value() {
   return met_brief_value_ && (function_ != nullptr || !only_reads()) && !TESSERA_MUTANT(expiry_hides_nothing);
 }
 
-// All the intents stand. Another client's clock may have expired a key, so this goes by the latest time.
+// All the intents stand. Another client's clock may have expired a key, so this goes by the horizons too.
 Task<Cause> Transaction::check_expiries() {
   if (first_expiry_ms() == kNever) co_return Cause{};
   const std::optional<ClusterTime> time = co_await resolver_.await_time(deadline_);
   if (!time) co_return kNoTime;
-  if (may_have_passed(first_expiry_ms(), *time)) {
+  if (may_have_passed(first_expiry_ms(), *time, host_.cluster)) {
     TESSERA_PROBE("value expired under an intent");
     co_return kExpiring;
   }
@@ -50,7 +50,8 @@ Task<> Transaction::await_doubtful_expiry() {
   const Time now = host_.env.now();
   const int64_t first_ms = first_expiry_ms();
   const auto time = first_ms != kNever ? host_.cluster.time().at(now, now) : std::nullopt;
-  if (time && time->earliest_ms < first_ms && may_have_passed(first_ms, *time) && now < deadline_)
+  if (time && time->earliest_ms < first_ms && may_have_passed(first_ms, *time, host_.cluster) &&
+      now < deadline_)
     co_await sleep_for(host_.env, std::min<Duration>((first_ms - time->earliest_ms) * 1ms, deadline_ - now));
 }
 

@@ -1,6 +1,7 @@
 #include "client/transaction/resolver.h"
 
 #include "base/check.h"
+#include "client/read/expiry.h"
 
 namespace tessera {
 namespace {
@@ -106,17 +107,24 @@ bool Resolver::takes_writes(Bytes key) const {
   return shard != nullptr && shard->route(host_.cluster.moment(), Use::kWrite) != nullptr;
 }
 
-// A commit claims the anchor's slot before it looks at the time. So if there is no claim once that time has
-// passed, the attempt never commits.
+// A commit claims the anchor's slot before it looks at the time and at the horizon. So if there is no claim
+// once the horizon has passed that time, the attempt never commits, however far its owner's clock is behind.
 Task<bool> Resolver::has_missed_its_commit(const Intent& intent, Time deadline) {
   const std::optional<ClusterTime> time =
       co_await await_time(std::min(deadline, host_.env.now() + kWithoutWrites));
-  if (!time) co_return false;
+  Shard* shard = host_.shard_of(host_.hash_of(intent.anchor));
+  const auto route = shard != nullptr ? shard->route(host_.cluster.moment(), Use::kRead) : nullptr;
+  if (!time || !route) co_return false;
+  const int64_t horizon_ms = route->raised_horizon_ms;
   const Sight anchor = co_await look(intent.anchor, deadline);
   const Guard guard = guard_in(anchor);
   const int64_t by_ms = guard.has_intent_of(intent.id) ? guard.intent->commit_by_ms() : 0;
-  co_return by_ms != 0 && time->earliest_ms > by_ms + kClockRoundingMs &&
-      (!anchor.is_claimed || TESSERA_MUTANT(get_passes_a_claimed_commit));
+  if (by_ms == 0 || time->earliest_ms <= by_ms + kClockRoundingMs) co_return false;
+  if (horizon_ms > by_ms || TESSERA_MUTANT(missed_commit_by_the_clock))
+    co_return !anchor.is_claimed || TESSERA_MUTANT(get_passes_a_claimed_commit);
+  // The caller looks again.
+  co_await declare_expired(*shard, route, host_.env.now(), by_ms + 1);
+  co_return false;
 }
 
 // As much of the fate of an intent on the key as a get needs.

@@ -43,6 +43,12 @@ constexpr Cause kFateLost{TESSERA_LOST,
 // may be this far past the latest time that this one knows.
 constexpr int64_t kClockRoundingMs = 3;
 
+// The latest time by which another client may have expired a key that this one has read. The horizon shows
+// that, except for the writes of release 0.4.0, which do not raise it.
+inline int64_t rivals_time_ms(ClusterTime now, int64_t horizon_ms) {
+  return std::max(now.latest_ms + kClockRoundingMs, horizon_ms);
+}
+
 // Says whether an older request waits for a key. See wait_list.h.
 class Precedence {
  public:

@@ -200,6 +200,7 @@ Task<Cause> Transaction::read_keys(Readings& readings) {
 Task<Cause> Transaction::confirm(Readings& readings, bool& unchanged) {
   unchanged = steps_.size() <= 1 || TESSERA_MUTANT(no_second_read);
   if (unchanged) co_return Cause{};
+  const int64_t horizon_ms = host_.cluster.time().horizon_ms();
   co_await await_doubtful_expiry();
   Readings earlier = std::exchange(readings, {});
   for (Reading& reading : earlier) reading.owner = {};
@@ -210,6 +211,8 @@ Task<Cause> Transaction::confirm(Readings& readings, bool& unchanged) {
   });
   unchanged = changed.in1 == earlier.end();
   if (cause.status == TESSERA_OK && !unchanged) obstacle_ = changed.in1 - earlier.begin();
+  // This client's time may have been set back since that wait.
+  unchanged = unchanged && first_expiry_ms() > horizon_ms;
   co_return cause;
 }
 

@@ -29,7 +29,7 @@ void Write::read_current(bool claims) {
   if (!whole && !nothing)
     read_.start_in_place(round, shard(), route(), slot, kRecordHeaderBytes + key_.size());
   // Behind the claim: a reader that makes the expiry final either sees the claim, or is seen here.
-  if (slot.expires()) horizon_.start(round, home());
+  if (slot.expires() || serves_a_transaction()) horizon_.start(round, home());
   await_home(nothing ? State::kClaim : whole ? State::kRecord : State::kKey);
 }
 
@@ -91,6 +91,7 @@ void Write::finish_unchanged() {
     return request.part != nullptr &&
            (request.part->role == Role::kFinish || request.part->role == Role::kFence);
   });
+  if (awaits_horizon(State::kStandbys)) return;
   if (awaits_standbys(State::kStandbys, resolves ? Trust::kExact : Trust::kLease)) return;
   lost_a_request() ? resume() : applied({});
 }

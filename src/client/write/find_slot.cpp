@@ -89,6 +89,7 @@ void Write::read_buckets(State state) {
     read_in_place(link, route().slot_address(starts[i]), kBucketSlots * kWordBytes, buckets_[i]);
   for (size_t i = 0; i < starts.size() && latch_; ++i) latch_.read_deeds(*this, i, starts[i], kBucketSlots);
   if (state == State::kInsertClaim) search().anchors.read(*this, link, route(), hash_);
+  if (serves_a_transaction()) horizon_.start(*this, link);
   await_home(state);
 }
 

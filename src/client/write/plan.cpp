@@ -72,6 +72,7 @@ bool Planner::may_expire_unpublished() const {
 }
 
 void Planner::replace(State next) {
+  if (is_due()) plan_.expired_ms = std::max(plan_.expired_ms, ends_at_ms());
   state_ = next.present ? std::move(next) : State{};
   version_ = {};
   marked_until_ms_ = 0;
@@ -174,7 +175,8 @@ void Planner::finish() {
     for (const RequestId& id : plan_.ids)
       plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
     if (plan_.expires_at_ms == 0 && guard_.empty())
-      plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing};
+      plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing,
+               .expired_ms = plan_.expired_ms};
   }
   if (!guard_.empty()) add_guard();
 }
@@ -268,8 +270,9 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, start_of_life(request));
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   const bool has_no_life = !request.keeps_expiry && request.expiry_is_relative && request.expires_at_ms <= 0;
-  if (!next.present || has_no_life || (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms))
-    next = {};
+  if (!next.present || has_no_life) next = {};
+  if (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms)
+    plan_.expired_ms = std::max(plan_.expired_ms, std::exchange(next, {}).expires_at_ms);
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
   // id would grow the record, though. The release of a lease only shortens it.
   const bool is_holder = op_of(request) == TESSERA_LEASE && request.delta != 0;
@@ -414,6 +417,9 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
   planner.finish();
   // With full memory some are refused, so what is written may be only the old record's expiry.
   planned.plan.blind = ignores_past && !planned.plan.extensions;
+  // Plain puts that leave a value show nothing of any that has expired.
+  if (planned.plan.blind && !planned.plan.ghost && planned.plan.kind == Plan::Kind::kRecord)
+    planned.plan.expired_ms = 0;
   planned.plan.memory_full = input.memory_full;
   planned.plan.requests = static_cast<uint32_t>(planned.outcomes.size());
   return planned;

@@ -173,13 +173,14 @@ Cause Planner::commit(const Submission& request) {
     return kAcrossALoss;
   if (attempt.commit_by_ms != 0 && given_.now_ms > attempt.commit_by_ms) return kLateCommit;
   // The slot has been claimed by now. See Resolver::has_missed_its_commit().
-  if (const int64_t by_ms = attempt.terms.commit_by_ms(); by_ms != 0 &&
-                                                          (!given_.time || given_.time->latest_ms > by_ms) &&
-                                                          !TESSERA_MUTANT(commit_after_its_time))
+  const int64_t by_ms = attempt.terms.commit_by_ms();
+  if (by_ms != 0 && (!given_.time || std::max(time_.latest_ms, given_.expired_through_ms) > by_ms) &&
+      !TESSERA_MUTANT(commit_after_its_time))
     return kSlowCommit;
   if ((guard_.intent && guard_.intent->id != id) || value_is_final_) return kMet;
   // Another key may have been found expired by a clock that is ahead. See transaction/expiries.cpp.
-  if (request.part->role == Role::kCommit && !guard_.intent && ends_by(time_.latest_ms + kClockRoundingMs))
+  if (request.part->role == Role::kCommit && !guard_.intent &&
+      ends_by(rivals_time_ms(time_, given_.horizon_ms)))
     return kEnded;
 
   std::optional<State> next;

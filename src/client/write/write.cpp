@@ -154,6 +154,13 @@ bool Write::awaits_room(State state, uint64_t bytes) {
   return true;
 }
 
+// Before anybody can see that the plan has taken a value to be expired.
+bool Write::awaits_horizon(State state) {
+  if (plan_.expired_ms <= route().raised_horizon_ms || TESSERA_MUTANT(write_raises_no_horizon)) return false;
+  await(state, declare_expired(shard(), shared_route(), begin().time, plan_.expired_ms));
+  return true;
+}
+
 // ---- Ending ----
 
 void Write::retry() {
@@ -173,6 +180,7 @@ void Write::damaged(std::optional<SlotIndex> slot) {
 }
 
 void Write::applied(tessera_version version) {
+  cluster().time().note_horizon(horizon_.word());
   for (Submission& request : requests_) {
     if (request.wrote_last) request.result.version = version;
   }

@@ -65,12 +65,12 @@ class Write final : public Row {
     kRecord,    // All of it, likewise.
     kCurrent,   // The same, by other means.
     kWinner,    // The record of a slot whose claim was lost.
-    kStandbys,  // To vouch for a plan that changes nothing.
+    kStandbys,  // To vouch for a plan that changes nothing, or to have their horizon raised for it.
     kRoomToInsert,
     kInsertClaim,
     kRival,  // The record of another slot that has the key's fingerprint.
 
-    kRoomToLog,
+    kRoomToLog,  // Or for the horizon to be raised.
     kCommit,
 
     kKeyOfOverwriter,
@@ -141,9 +141,11 @@ class Write final : public Row {
   [[gnu::cold]] void await(State state, Task<bool> task);
   [[gnu::cold]] void await_record(State state, SlotAt seen);
   [[gnu::cold]] void sleep(State state, Duration pause);
-  // These two return false if there is no need to wait.
+  // These three return false if there is no need to wait.
   bool awaits_standbys(State state, Trust trust);
   bool awaits_room(State state, uint64_t bytes);
+  bool awaits_horizon(State state);
+  bool serves_a_transaction() const { return std::ranges::any_of(requests_, &Submission::part); }
   void prefetch_next() const;
   Extras& extras();
   Contention& contention() { return extras().contention; }

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "format/id_life.h"
 #include "keeper/compaction/save_slots.h"
+#include "remote/expiry_horizon.h"
 
 namespace tessera {
 namespace {
@@ -35,6 +36,10 @@ Task<> Reaper::reap(std::span<Key> keys) {
     waiting.push_back({&key, surviving_ids(key.record, owner_.view().replayed_ids, *now_ms)});
     waiting_bytes += size_of(waiting.back());
   }
+  if (waiting.empty()) co_return;
+  std::vector<Link*> copies;
+  for (const Copy& copy : owner_.view().copies) copies.push_back(&owner_.link(copy));
+  if (!TESSERA_MUTANT(reap_raises_no_horizon) && !co_await raise_horizon(copies, *now_ms, *now_ms)) co_return;
   while (!waiting.empty()) {
     const auto guard = co_await segments_.slot_lock().lock();
     const uint64_t least = size_of(waiting.back());

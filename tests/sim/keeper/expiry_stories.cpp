@@ -1,3 +1,4 @@
+#include "remote/expiry_horizon.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -49,6 +50,16 @@ void a_request_id_outlives_its_expired_key(Stage& stage) {
   expect(report(stage).live_bytes < 400, "the value has been freed");
   expect(call(stage, stage.client(), purchase).repeated, "the request id is remembered");
   stage.expect_value("boost", "");
+}
+
+// A transaction whose clock is behind has nothing else from which to learn that time.
+void a_keeper_raises_the_horizon_before_it_deletes(Stage& stage) {
+  const int64_t end_ms = call(stage, stage.client(), expiring("offer", 1s)).expires_at_ms;
+  stage.until_probe("expired keys logged");
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) {
+    expect(horizon_ms(load<Word>(&server->region()[kExpiryHorizonAt]), end_ms) >= end_ms,
+           "each copy's horizon covers the key");
+  }
 }
 
 // Had the heir missed the delete, it would have the key in its old slot as well as in its new one.
@@ -106,6 +117,10 @@ void the_keeper_and_a_group_are_ahead(Stage& stage) {
 std::vector<Story> expiry_stories() {
   constexpr Stage::Cast kQuick{.fold_age_ms = 300, .slots = 256};
   return {
+      {"AKeeperRaisesTheHorizonBeforeItDeletes",
+       a_keeper_raises_the_horizon_before_it_deletes,
+       {.fold_age_ms = 2000},
+       {"reap_raises_no_horizon"}},
       {"KeysThatExpireInTheLogReachNoStripe", keys_that_expire_in_the_log_reach_no_stripe, kQuick, {}},
       {"ARequestIdOutlivesItsExpiredKey", a_request_id_outlives_its_expired_key, kQuick, {"reap_drops_ids"}},
       {"TheHomeCrashesAfterExpiredKeysWereMadeAgain",

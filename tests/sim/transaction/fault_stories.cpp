@@ -251,6 +251,49 @@ void gets_meet_a_checking_trade_with_no_keeper(Stage& first) {
   }
 }
 
+// The trade's time to commit is over for the reader, and not yet for its owner.
+void a_get_whose_clock_is_ahead_meets_a_checking_trade(Stage& first) {
+  int passed = 0;
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    Stage stage = first.twin();
+    Trader owner(stage);
+    Trader reader(stage);
+    const std::string other = key_in(stage, 0, "other");
+    const std::string price = key_in(stage, 0, "price");
+    const std::string anchor = key_in(stage, 0, "anchor");
+    Steps steps = owner.prepare({anchor, other});
+    tessera_request offer = step(TESSERA_PUT, price, "1");
+    offer.request_id = {"1", 1};  // For that it reads the clocks.
+    steps.push_back(step(TESSERA_GET, price, {}, reader.call(offer).version));
+    let_clock_run_ahead(stage, reader);
+    stage.keeper().kill();
+    for (int i = 0; i < 3; ++i, stage.world.run_for(450ms)) {
+      for (Trader* trader : {&owner, &reader}) trader->get(price);
+    }
+    const auto trade = owner.submit(steps);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.machine.pause();
+    reader.call(step(TESSERA_PUT, price, "2"));
+    int64_t by_ms = 0;
+    if (!has_guard(stage, 0, [&](const Guard& guard) {
+          return guard.intent && (by_ms = guard.intent->commit_by_ms()) != 0;
+        }))
+      continue;
+    stage.world.run_for((by_ms - 80 - stage.home().machine.wall_ms()) * 1ms);
+    tessera_request get = step(TESSERA_GET, other);
+    get.timeout_ms = 60;
+    const Answer seen = reader.call(get);
+    passed += seen.value == "old" && has_guard(stage) ? 1 : 0;
+    stage.renew_stamps();
+    owner.machine.resume();
+    stage.world.run_for(200ms);
+    stage.add_keeper();
+    stage.finish(trade);
+    expect(seen.value != "old" || owner.get(other) == "old", "no get has missed a trade that took effect");
+  }
+  expect(passed > 0, "a get has passed the trade");
+}
+
 // The offer outlasts the deadline by so much that the intents hide nothing. The owner stops after each of its
 // messages in turn, and the last of them is on its way until the offer has expired.
 void a_commit_is_held_up_past_an_expiry_with_no_keeper(Stage& first) {
@@ -603,6 +646,10 @@ std::vector<Story> transaction_fault_stories() {
        a_counter_is_erased_in_a_full_cluster,
        {.slots = 1024, .region_bytes = 256 * kKiB}},
       {"AnEraseFailsBesideAnAddition", an_erase_fails_beside_an_addition, {}, {"erase_drops_live_additions"}},
+      {"AGetWhoseClockIsAheadMeetsACheckingTrade",
+       a_get_whose_clock_is_ahead_meets_a_checking_trade,
+       kTwoGroups,
+       {"missed_commit_by_the_clock"}},
       {"GetsMeetACheckingTradeWithNoKeeper",
        raced<gets_meet_a_checking_trade_with_no_keeper<true>, 3>,
        kLongLog,

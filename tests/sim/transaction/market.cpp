@@ -161,6 +161,16 @@ std::array<KeeperProcess*, 2> give_each_shard_a_keeper(Stage& stage) {
   return keepers;
 }
 
+void let_clock_run_ahead(Stage& stage, Trader& trader) {
+  int quick_bystanders = 1;
+  for (const ServerProcess& server : stage.servers) {
+    const bool has_a_copy = &server == &stage.home() || &server == &stage.standby();
+    if (server.role.group != stage.home().role.group || (!has_a_copy && quick_bystanders-- <= 0))
+      stage.hold(trader, server);
+  }
+  trader.machine.set_clock_rate(1.05);
+}
+
 bool has_guard(Stage& stage, uint32_t shard, const std::function<bool(const Guard&)>& test) {
   const ShardImage image(stage, stage.views().at(ShardId{shard}));
   const Copy& home = image.view.copies.front();

@@ -80,6 +80,9 @@ std::string key_in(const Stage& stage, uint32_t shard, std::string_view name);
 ServerProcess& copy_of(Stage& stage, uint32_t shard, size_t copy = 0);
 // Adds a second keeper to a cluster of two shards, and returns the keeper of each.
 std::array<KeeperProcess*, 2> give_each_shard_a_keeper(Stage& stage);
+// In two groups, it leaves the trader just a quorum of shard 0's, so that its readings of most clocks grow
+// old. Its own monotonic clock runs 5% fast.
+void let_clock_run_ahead(Stage& stage, Trader& trader);
 // Whether some key of the shard has a guard that passes the test.
 bool has_guard(Stage& stage, uint32_t shard = 0,
                const std::function<bool(const Guard&)>& test = &Guard::pending);

@@ -444,6 +444,37 @@ void a_rival_expires_one_of_two_keys_first(Stage& stage) {
   }
 }
 
+void a_rivals_clock_is_far_ahead_of_two_keys_expiry(Stage& stage) {
+  Trader game(stage);
+  const std::string offer = key_in(stage, 0, "offer");
+  const std::string escrow = key_in(stage, 1, "escrow");
+  for (int form = 0; form < 3; ++form) {
+    Trader bidder(stage);
+    const int64_t end_ms = game.store().latest_time_ms() + 1500;
+    for (const Bytes key : {offer, escrow}) {
+      tessera_request put = step(TESSERA_PUT, key, "v");
+      put.expiry = TESSERA_EXPIRY_AT;
+      put.expiry_ms = end_ms;
+      bidder.call(put);
+    }
+    const tessera_version version = game.call(step(TESSERA_GET, escrow)).version;
+    let_clock_run_ahead(stage, bidder);
+    stage.world.run_for((end_ms - 50 - game.store().latest_time_ms()) * 1ms);
+    const Answer bid = bidder.call(step(TESSERA_DELETE, offer));
+    expect(bid.status == TESSERA_ABSENT, "the bidder finds the offer expired");
+
+    const tessera_request gone = with(TESSERA_IF_ABSENT, step(TESSERA_GET, offer));
+    if (form == 0) {
+      const Answer seen = game.call({step(TESSERA_GET, offer), step(TESSERA_GET, escrow)});
+      expect(seen.status == TESSERA_OK && seen.value.empty(), "a snapshot has both keys or neither");
+    } else {
+      const tessera_request take = form == 1 ? with(TESSERA_IF_PRESENT, step(TESSERA_PUT, escrow, "mine"))
+                                             : step(TESSERA_PUT, escrow, "mine", version);
+      expect(game.call({take, gone}).status == TESSERA_CONFLICT, "no commit rests on just one of the keys");
+    }
+  }
+}
+
 // The offer outlasts the deadline by so much that the intents hide nothing. The commit is on its way for
 // longer still.
 void a_commit_is_held_up_past_an_expiry(Stage& stage) {
@@ -578,10 +609,11 @@ std::vector<Story> transaction_stories() {
        raced<a_keeper_is_replaced_after_an_owner_has_died, 3>,
        kLongLog,
        {"keeper_forgets_intents"}},
-      {"ARivalExpiresOneOfTwoKeysFirst",
-       a_rival_expires_one_of_two_keys_first,
-       kLongLog,
-       {"rivals_clock_is_exact"}},
+      {"ARivalExpiresOneOfTwoKeysFirst", a_rival_expires_one_of_two_keys_first, kLongLog},
+      {"ARivalsClockIsFarAheadOfTwoKeysExpiry",
+       a_rivals_clock_is_far_ahead_of_two_keys_expiry,
+       kTwoGroups,
+       {"transaction_ignores_horizons", "write_raises_no_horizon"}},
       {"ACommitIsHeldUpPastAnExpiry",
        a_commit_is_held_up_past_an_expiry,
        kLongLog,
