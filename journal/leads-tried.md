@@ -24,20 +24,16 @@ Reading found no way either. A write that is acknowledged has been published bef
 | The gateway's merged pipelines, from `c698cd1a` until `de45e006` | Perhaps. A stalled run of a client that had left could overwrite a newer acknowledged write, and a split stalls writes. Nobody knows whether that load had such clients. |
 | Folds that skipped dead frames (`73c6072c`) | No fault was found in them, and they were backed out too. |
 
-## Two keys with one expiry
-
-A client whose clock fits its readings takes that clock as exact, and a transaction allows 3 ms for another's being ahead. A steadily slow link does no harm, because the early delete is late by as much as the clock can be wrong. It takes slow readings and then a quick write.
-
-| option | why not |
-|---|---|
-| Expire keys only by what the readings prove | Slow clients would see keys expire late. And monotonic clocks may drift by 150 ms between two readings, so it would only narrow the gap. |
-| A margin that covers that drift | Every transaction near an expiry would wait for as long. |
-| Whoever deletes an expired key raises the horizon, and a snapshot reads the horizons of its absent keys | This needs no clock, and would close it. It adds a step to writes and to the reaper, and has not been built. |
-
 ## Fixed
 
 | lead | fix |
 |---|---|
+| A late release fits a slot that was repaired in place. | [late-release-fits-a-repaired-slot](bugs/late-release-fits-a-repaired-slot.md) |
+| `accept-loss` does not wait for a shard that has stopped. | [commit-lands-on-a-stopped-shard](bugs/commit-lands-on-a-stopped-shard.md) |
+| A clock that is over 3 ms ahead splits two keys with one expiry. | [horizons-in-transactions](horizons-in-transactions.md) |
+| A second loss of blocks tears transactions unnoticed. | The view lists a gap, and the refill then demands `--allow-torn` ([ended-streams](ended-streams.md)). |
+| A prefix that is added while keys await their backup lets a power cut tear a transaction. | [trade-spans-a-refill](bugs/trade-spans-a-refill.md) |
+| `create --for-restore` in a folder of `up` leaves its link at the old cluster. | [up-takes-an-earlier-clusters-archive](bugs/up-takes-an-earlier-clusters-archive.md) |
 | A restore drops a lease's last token. | [restore-repeats-a-lease-token](bugs/restore-repeats-a-lease-token.md) |
 | With no writes, a get reads past an old intent. | [get-passes-a-held-up-commit](bugs/get-passes-a-held-up-commit.md) |
 | `scrub` exits with 0 beside a lost key. | [scrub-passes-unchecked-slots](bugs/scrub-passes-unchecked-slots.md) |
@@ -68,6 +64,7 @@ A client whose clock fits its readings takes that clock as exact, and a transact
 | Latches keep an old mask until a rehash, and a log that shrinks during a split is untried. | Only older clients can take such a latch. The story `ShardsSplitUnderTrades` passed 1,000 seeds on a log that may be resized, but nobody counted how many of those shrank one. |
 | A refill can undo an unsynced delete from before `accept-loss`. | The key gets its last archived value, and the delete's sync ends as unknown. That is what is promised for an unsynced write. |
 | `slow-clock-believes-a-snapshot` has an unfinished fix. | A memory server now ends itself when its hypervisor reports a restore. Where none is reported, the bug stays among the README's known issues. |
+| While a prefix is being added, the backup can undo a synced delete. | A sync needs a line with its stream, and a line joins only streams of the same prefixes (the mutant `line_mixes_prefixes`). |
 | A stopping gateway holds a client's last command. | Clients that gave up after 80 to 900 ms and sent an `INCR` to another gateway had it applied once. One that shut its socket after 30 ms had it applied twice, which is the manual's resend without `ONCE`. |
 | After a loss, a lost `INCR` gets a first `DEL` refused. | The reply is "not applied", which is true. |
 

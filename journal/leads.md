@@ -7,6 +7,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - On code that was backed out, an acknowledged `MULTI` was on two of its three keys during a split. It is unexplained, and [has not been repeated](leads-tried.md#the-transaction-on-two-of-three-keys).
 - After two power cuts and an old etcd, a client stayed unavailable for 100 s. `era-repeats` may have been the cause.
 - `overwrites-stall-after-a-crash-when-nearly-full` had five puts refused as busy on a starved machine.
+- On a starved machine, `accept-loss-stays-armed` once found two paused servers still out 5 s after they had been resumed, with no keeper running. It passed the next run, and was not traced.
 
 ## Transactions in the archive
 
@@ -21,12 +22,9 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - An archiver's `/health` is always 200.
 - `up` and a restore into a new cluster have no etcd that could know of a dropped archiver, so the operator must name every copy.
-- A second loss of blocks while the first is open can tear that time's transactions unnoticed.
 - While given-up slots await a backup, no sync succeeds (in the manual).
+- If a shard that had stopped at a loss replays a commit just as the refill begins, the refill may read the files before the next pass has reached them, and not name that transaction as torn. A listed stream may be a second behind.
 - The cut's search is bounded, but remains (journal/bugs/cut-search-gives-up.md).
-- If a prefix is added while keys await their backup, a power cut can tear an unsynced transaction across the old and the new prefixes.
-- While a prefix is being added, the backup can undo a synced delete of such a key in a shard whose new base is whole, if the power fails before the other shards' bases are.
-- `create --for-restore` in a folder of `up` leaves its link at the old cluster.
 - A newer scan gets the archive's request ids, also that of an order which `restore --overwrite` undid while the archivers were out. Nothing in a scan tells the two apart, and the other choice doubles synced orders.
 - A cluster of `209b6c9d` that has not declared `--other-keys` forgets a first backup that is taken while etcd and all archivers are out.
 - A backup of `285443c9` is dated by its machine's clock, and that release's streams do not name their archiver. So take a new backup after the upgrade.
@@ -34,9 +32,8 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 ## The libraries
 
 - A transaction cannot commit on a value that is always renewed for less time than one attempt takes. From reading.
-- A transaction allows 3 ms for another client's clock being ahead. One that is further ahead can make a snapshot show one of two keys with the same expiry, if all its readings of the servers' clocks were slower than its error and its write is quicker. [No margin closes this](leads-tried.md#two-keys-with-one-expiry).
-- `accept-loss` does not wait for a shard that has stopped. A commit's publish that is already on its way there can land later, although the loss has taken one of its intents. Such a shard answers no get meanwhile, so the outcome is that of an unsynced commit just before the loss. But a refill cannot name that transaction as torn.
 - Snapshots of different lists of busy keys still take turns, and a crowd of them may time out. Untried.
+- The library counts nothing of what a transaction's function writes against `max_in_flight_mib`. The gateway makes up for it with a measured factor.
 - Large gets of all groups share one line for memory.
 - A runtime that starts after a client's I/O thread has already run another update function cannot stop that thread ([the bug's file](bugs/mono-freezes-with-io-thread.md)).
 - The table of request kinds tests a sync only for its deadline and its one result, and has no cells for memory or the I/O thread.
@@ -49,6 +46,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - Valkey's own tests were not run again on Lua 5.1 or with atomic commands, so the counts in docs/gateway.md are from before.
 - `TIME` can step back by milliseconds (now in the manual; not traced).
 - lua.org's own list of 5.1.5's bugs could not be opened. Debian's changelogs and Valkey's patches were read.
+- Thirty connections that send `MSET`s of two values of 1.9 MB take a gateway to 180 MiB of a `--buffer-memory` of 160.
 - Only django-redis 5.2's script texts and redis-py 4.3 were tried.
 - A write that the gateway reads late is dated back. That ended a loaded case of an `EVAL` and an `EXEC` undoing later writes, but has no test.
 - Writes of one key that each take over 50 ms for their size take turns, and may pile up.
@@ -73,7 +71,6 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `usable_bytes` of the shard with the skewed index still goes by its keys, and not by that index. The cluster's figure multiplies the least shard's.
 - The random seeds have no uneven shards near the capacity. Only the stories do.
 - Speed: each reading of the extent tables has one READ of 16 bytes more for each neighbour's copy. It was not timed.
-- A slot that is repaired in place starts with 45 claims. If exactly 46 had piled up on it before the damage, and the last one's release arrives after the repair, two writes could get one version.
 - A full shard does not sort its segments, so its split waits for deletes or a server.
 - The limit on a shard that is to split takes its pieces to be alike.
 - A client with over 1,024 waiting inserts, or over eight for each save of an unknown key, still has such saves refused.
@@ -98,9 +95,12 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.
 - No test of CI shows that the value which a sync reads counts against `max_in_flight_mib`. In one run, 300 syncs of 1 MiB under a limit of 8 MiB peaked at 19 MiB.
 - An independent test has only read `37cd895f`, `80946b00`, `ae59c557` and `4cd7fe50`, and none has seen `af0f1450` or `e99f378e`.
+- `LostPacketsAreNotTakenForOverload` fails 1 seed in 400: a client with 79 gets in flight is refused after a run of lost packets.
+- Most stories have played only 50 seeds beyond CI's, so more that fail one seed in 100 are likely. `sim_test odds stories --from N` finds them.
+- The mutant `words_tear` has no story, and its hunt needs about 400 seeds.
+- With no keeper, `accept-loss` now stops before it stores an acceptance. So `accept-loss-stays-armed` and `lapsed-no-backup-stays-armed` no longer reach its lapse, which only two stories do.
 - The older rule of `hand_over_without_etcd` has no mutant.
 - No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
-- About fifteen stories catch their mutants in only a third to two thirds of their seeds. `SlotsDriftAwayFromTheirAnchors` misses its probe in 6 of 60 seeds, and `TheIndexFillsToItsLastSlots` fails in 2 of 60. CI runs none of those eight.
 - The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once.
   - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bugs/rehashes-starve-moves.md) has the cause.
   - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.
