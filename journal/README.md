@@ -184,6 +184,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Long runs of release 0.1.0](runs-of-release-0.1.md)
 - [Bugs that the simulator found](bugs-simulator.md)
 - [Failures among the seeds from 4,000,000](seeds-from-4000000.md)
+- [Failures among the seeds from 2,000,000,000](seeds-from-2000000000.md)
 - [Bugs found on real processes](bugs-real-processes.md)
 - [Bugs found by reading the code](bugs-review.md)
 - [Leads that were tried](leads-tried.md)
