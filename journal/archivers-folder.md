@@ -40,4 +40,5 @@ A mount point that was marked, or in which an earlier release began a copy, pass
 ## A sync of an earlier write
 
 The first fix checked the path only when a batch was synced. An independent test wrote ten orders, put older copies in the folders' place, and synced afterwards. A pass with no batch touched no disk, so all ten syncs succeeded, and a power cut took all ten orders.
-Every pass now checks the shard's last file first. A swap after that check is concurrent with the sync, and no different from one after it.
+Every pass now checks the shard's last file first. That did not close it: a second independent test still lost orders in 3 of 3 runs. A keeper with nothing to send confirms a sync from the archiver's earlier receipt, and asks again only at its next ping, within about 3 s.
+It stays open as `sync-after-a-swap-confirms-the-former-folder`. A fix would cost each such sync a round trip to every archiver. The same swap a moment after the sync would lose the same writes, which no check can prevent.

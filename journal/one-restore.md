@@ -72,3 +72,10 @@ So a cluster of 0.4.0 stays undeclared until its operator chooses, and goes by t
 Its first form had a wrong rule. It blamed the plan when a refill had taken a key back to its synced value, and the archive was then newer than a backup that had the later one.
 
 It does not model transactions, the choice among an archive's copies, which the simulator covers, or two restores that run at once.
+
+## `--finish` while keys serve
+
+An independent test found that `restore BACKUP --finish` loaded the whole backup again also when the parts' keys already served. It doubled 50 of 50 items that had been sold since, and erased request ids on shards that had lost nothing.
+Letting it write only lost keys was tried first. That mended a loss of blocks, but after a cold start 49 of 50 items were still doubled, presumably because a deleted key that is not archived leaves nothing to tell it from a lost one. Ignoring the backup's name would make its keys absent for someone who had run no parts. So the command is refused there, and names the bare `--finish`.
+
+The same test showed that a scan which was newer than a stale archive lost to it silently, and left 100 of its 200 keys absent. A scan has only a date, so the restore now refuses, as it does after a loss of some keys.

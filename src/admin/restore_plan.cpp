@@ -8,6 +8,11 @@ using Manner = Step::Manner;
 
 const Prefixes kEveryKey{""};
 
+constexpr const char* kBackupIsAhead =
+    "The backup is newer than the archive of some shard. --allow-older takes the archived keys from the "
+    "archive all the same, which keeps every synced write. --without-archive, in place of --archive, takes "
+    "them from the backup, which also brings deleted keys back";
+
 Plan refuse(std::string why) { return {{TESSERA_INVALID, "nothing was restored. " + std::move(why)}, {}}; }
 
 Manner manner_of(const Order& order) { return order.overwrite ? Manner::kAll : Manner::kAbsentOrLost; }
@@ -84,10 +89,12 @@ Lead lead_of_backup(const Order& order, const Files& files) {
 
 // Whatever the cluster holds is from an earlier try, and is replaced.
 Plan plan_for_all(const Situation& situation, const Order& order, const Files& files) {
-  // Only a clock dates a scan, so it does not pass an archive that etcd vouches for.
+  // Only a clock dates a scan, so only the operator lets it pass an archive that etcd vouches for.
   const bool is_vouched_for = files.backup.empty() && order.archive_is_own && files.archived &&
                               !situation.listed.empty() && covers(situation.listed, *files.archived);
-  const bool backup_is_newer = !is_vouched_for && lead_of_backup(order, files) == Lead::kAll;
+  const bool seems_newer = lead_of_backup(order, files) == Lead::kAll;
+  if (seems_newer && is_vouched_for && !order.allows_older) return refuse(kBackupIsAhead);
+  const bool backup_is_newer = seems_newer && !is_vouched_for;
   const bool takes_archive = order.archive && !backup_is_newer;
   const Prefixes whole = takes_archive ? files.archived.value_or(Prefixes()) : Prefixes();
   if (order.finish && !order.backup && situation.holds_other_keys && !order.overwrite) {
@@ -128,11 +135,7 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
   Prefixes left_out = order.without_archive ? Prefixes() : situation.listed;
   if (order.archive && situation.stage == Stage::kSomeLost) {
     if (!order.allows_older && lead_of_backup(order, files) != Lead::kNone) {
-      return refuse(
-          "The backup is newer than the archive of some shard. --allow-older takes the archived keys from "
-          "the "
-          "archive all the same, which keeps every synced write. --without-archive, in place of --archive, "
-          "takes them from the backup, which also brings deleted keys back");
+      return refuse(kBackupIsAhead);
     }
     // The archive has fallen behind with a prefix that has been dropped.
     const bool yields = (order.backup || !(order.finish || situation.others_are_absent)) &&
@@ -172,6 +175,11 @@ Verdict check_order(const Situation& situation, const Order& order) {
   }
   if (situation.stage == Stage::kNoLoss || situation.stage == Stage::kEnding)
     return check_without_a_loss(situation, order);
+  if (order.backup && order.finish && situation.stage != Stage::kAllLost) {
+    return {TESSERA_CONFLICT,
+            "nothing was changed, because keys serve, and the backup would bring back those that have been "
+            "deleted since its parts. If all the parts are done, run this without the backup's name"};
+  }
   if (situation.stage == Stage::kRefilled) return check_after_a_refill(order);
   if (situation.stage == Stage::kAllLost && order.chooses) {
     return {TESSERA_CONFLICT,

@@ -260,9 +260,10 @@ class Restoration {
     } else if (last.kind == Step::Kind::kOpen) {
       std::cout << cli::kOthersAwaitBackup << ".\n";
     } else if (loss_.number != 0 && flags_.part.count > 1) {
-      std::cout
-          << "Once all the parts are done, run `tessera restore BACKUP --finish` with the same --archive or "
-             "--without-archive.\n";
+      std::cout << fmt::format(
+          "Once all the parts are done, run `tessera restore {}--finish` with the same --archive or "
+          "--without-archive.\n",
+          situation_.stage == Stage::kAllLost ? "BACKUP " : "");
     } else if (last.kind == Step::Kind::kLoadBackup && !last.left_out.empty()) {
       std::cout << "The archived keys were left out. --without-archive would bring back those that have been "
                    "deleted.\n";

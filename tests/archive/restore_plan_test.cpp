@@ -192,8 +192,11 @@ class Search {
     }
     const Plan plan = planner_(situation, order, files);
     const bool names_all = order.backup && (order.archive || order.without_archive);
-    if (names_all && !order.in_parts && !order.chooses && recovery::awaits_archive(situation) &&
-        !plan.has(Kind::kSettle))
+    const bool follows_parts_that_serve = order.finish && world.stage != Stage::kAllLost;
+    if (order.backup && follows_parts_that_serve && plan.has(Kind::kLoadBackup))
+      complain(name_of(order), "a key that was deleted since the parts may return");
+    if (names_all && !follows_parts_that_serve && !order.in_parts && !order.chooses &&
+        recovery::awaits_archive(situation) && !plan.has(Kind::kSettle))
       complain(name_of(order), "the loss does not end");
 
     bool is_written = false;
@@ -315,7 +318,8 @@ TEST(RestorePlan, TakesABackupForNewerOnlyIfItIsAheadInEveryShard) {
       {.backup = {{first, 5, 99}, {second, 5, 199}}, .scan_began_ms = 900, .archive = archive}));
   EXPECT_FALSE(takes_archive({.scan_began_ms = 900, .archive = archive}, false));
   EXPECT_TRUE(takes_archive({.scan_began_ms = 150, .archive = archive}, false));
-  EXPECT_TRUE(takes_archive({.scan_began_ms = 900, .archive = archive}));
+  EXPECT_THAT(plan_for_both(Stage::kAllLost, {.scan_began_ms = 900, .archive = archive}).verdict.message,
+              testing::HasSubstr("--allow-older"));
   // The clocks were ahead under an earlier keeper. Another cluster counts its terms anew.
   const Files earlier_term{.backup = {{first, 4, 900}, {second, 4, 900}}, .archive = archive};
   EXPECT_TRUE(takes_archive(earlier_term));

@@ -45,5 +45,7 @@ with Fast(shards=2) as cluster:
     cluster.accept_loss()
     done = cluster.run("restore", backup, *beside(cluster.dir / node for node in ARCHIVERS))
     print(done.returncode, done.stdout.decode(), done.stderr.decode()[-400:])
+    if b"--allow-older" in done.stderr:
+        cluster.must("restore", backup, *beside(cluster.dir / node for node in ARCHIVERS), "--allow-older")
     value = cluster.run("get", "inventory:ann").stdout.decode()
 verdict(value == "sword", f"the synced sword is now {value!r}")
