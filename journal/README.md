@@ -41,6 +41,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 
 - [Transactions](transactions.md)
 - [Transactions on today's engine](transactions-on-rows.md)
+- [A transaction learns of other clocks from the horizon](horizons-in-transactions.md)
 - [The interfaces of transactions](interfaces.md)
 
 ## Overload

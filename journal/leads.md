@@ -20,6 +20,9 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Restores and archivers
 
+- After parts that left the archived keys out and wrote no other, a bare `restore --finish --without-archive` makes those keys absent, although the backup has them. An independent test showed it.
+- `recover-etcd` refuses a copy of etcd from before a change of secret with a misleading message, until `accept OLD` is back. An independent test showed it.
+- While keys await a restore, status still advises `accept-loss`. With an empty etcd and empty servers, no message names `create --for-restore`.
 - An archiver's `/health` is always 200.
 - `up` and a restore into a new cluster have no etcd that could know of a dropped archiver, so the operator must name every copy.
 - While given-up slots await a backup, no sync succeeds (in the manual).
@@ -43,6 +46,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## The gateway
 
+- Lone `GET`s and `SET`s may be up to 14% slower than in `209b6c9d` ([the runs](cost-of-the-fixes-of-0.5.md)). They need longer runs on a quiet host.
 - Valkey's own tests were not run again on Lua 5.1 or with atomic commands, so the counts in docs/gateway.md are from before.
 - `TIME` can step back by milliseconds (now in the manual; not traced).
 - lua.org's own list of 5.1.5's bugs could not be opened. Debian's changelogs and Valkey's patches were read.
@@ -67,6 +71,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Room
 
+- The servers' resident memory at 8+1 is 1.73 times the live bytes, against 1.58 in a much older build. The cause is unknown.
 - Every berth is as large as the largest copy. The sum of the largest few would do.
 - `usable_bytes` of the shard with the skewed index still goes by its keys, and not by that index. The cluster's figure multiplies the least shard's.
 - The random seeds have no uneven shards near the capacity. Only the stories do.
@@ -89,6 +94,10 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Gaps in the tests
 
+- 25,750 fresh seeds ran up to `fc5a4c05`, and found one wrong answer, which is mended. None has run on the expiry horizon in transactions.
+- No story fails over with a tombstone of format 3 in the log, or kills a keeper in a rehash that stays one table.
+- `accept-loss-stays-armed` and `lapsed-no-backup-stays-armed` no longer reach the lapse of an acceptance. Two stories do.
+- No script tries `tessera upgrade` beside forgotten old programs, since no level is left to raise. `lib/roll.py` of `209b6c9d` has the checks for the next one.
 - Only the soak runs the tests of `no-backup-misses-damage-since-the-refill`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
 - 60,000 fresh seeds ran at `1b1f6bc5`, and seven failed. One of those is mended. So more seeds are likely to find more.
 - `GatewayOnCluster.StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest` got no value in 3 of 24 runs with four copies on three cores. It is untraced.
