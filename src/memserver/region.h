@@ -54,7 +54,13 @@ class Region {
   // Waits until the stores of earlier WRITEs have left the processor's store buffer. Otherwise a later READ
   // could run ahead of them. A run of WRITEs waits only once, so that their cache misses overlap.
   void finish_writes() {
-    if (std::exchange(writes_unfinished_, false)) std::atomic_thread_fence(std::memory_order_seq_cst);
+    if (!std::exchange(writes_unfinished_, false)) return;
+#ifdef __x86_64__
+    // Any locked instruction is a full fence. Clang 19 would use MFENCE, which takes longer.
+    asm volatile("lock orl $0, -64(%%rsp)" ::: "memory", "cc");
+#else
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+#endif
   }
 
   // Returns the word before the swap. `offset` is aligned.
