@@ -6,12 +6,15 @@ namespace tessera {
 
 void Get::check_bucket(SlotIndex first_index, const char* words) {
   Findings& findings = extras().findings;
+  findings.neighbours.reserve(kPlaces);
   for (uint32_t i = 0; i < kBucketSlots; ++i) {
     const Slot slot = route().loaded(load<Word>(words + (i * kWordBytes)));
-    if (!slot.intact()) findings.damaged = first_index + i;
-    findings.lost = findings.lost || casts_doubt(slot, hash_.fingerprint());
+    if (casts_doubt(slot, hash_.fingerprint())) [[unlikely]] {
+      findings.lost = true;
+      if (!slot.intact()) findings.damaged = first_index + i;
+    }
     findings.version_sum += static_cast<uint32_t>(slot.version());
-    if (slot.full()) findings.neighbours.push_back({first_index + i, slot});
+    if (slot.full()) findings.neighbours.emplace_back(first_index + i, slot);
   }
 }
 
