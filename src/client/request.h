@@ -28,6 +28,13 @@ inline bool reaches_limit(const tessera_request& given, uint64_t used, uint64_t 
   return used >= most - (is_write(given.op) ? most / 8 : 0);
 }
 
+// Most requests are such gets, which are valid.
+inline bool is_plain_get(const tessera_request& given) {
+  return given.op == TESSERA_GET && given.size >= sizeof given && given.condition == TESSERA_ALWAYS &&
+         given.expiry == TESSERA_EXPIRY_DEFAULT && given.request_id.size == 0 &&
+         given.key.size <= kMaxKeyBytes && given.key.data != nullptr;
+}
+
 // False, with the reason in `error`, if the request is not valid.
 bool check_request(const tessera_request& given, uint64_t max_value_bytes, std::string& error);
 

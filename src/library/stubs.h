@@ -18,7 +18,7 @@ class Stubs {
   };
 
   // Returns the tag by which the store knows the request. It is odd, unlike that of a ticket.
-  uint64_t add(const tessera_request& request) {
+  [[gnu::always_inline]] uint64_t add(const tessera_request& request) {
     if (in_use_ == 0) {  // Each tick takes them in order.
       stubs_.clear();
       first_free_ = 0;

@@ -49,6 +49,28 @@ TEST(Plan, AFullClusterTakesNoRequestIdWithAValueThatHasExpired) {
   EXPECT_EQ(planned.outcomes[0].cause.status, TESSERA_FULL);
 }
 
+TEST(Plan, TheShortcutOfALastingPutGivesWhatThePlannerWould) {
+  Submission put(TESSERA_PUT, 0, {.key = "key", .value = "sword"}, KeyHash("key", 0));
+  List<Submission> requests;
+  requests.push_back(put);
+  ASSERT_TRUE(is_one_lasting_put(requests));
+  const Fetched unread;
+  const Planned planned = make_plan(requests, {.current = &unread, .version = {1, 7}});
+  Plan plan;
+  Outcome outcome;
+  plan_lasting_put(put, plan, outcome);
+  const auto fields = [](const Plan& made, const Outcome& told) {
+    return std::tuple(made.kind, made.lacks_time, made.blind, made.ghost, made.memory_full, made.requests,
+                      made.expires_at_ms, made.value, made.value_owner.size(), made.ids.size(), made.new_ids,
+                      made.kept_version.slot, made.kept_version.number, made.extensions.size(), told.cause.status,
+                      told.version.slot, told.version.number, told.expires_at_ms, told.counter, told.repeated, told.wrote_last,
+                      told.repeatable);
+  };
+  EXPECT_EQ(fields(plan, outcome), fields(planned.plan, planned.outcomes[0]));
+  put.expires_at_ms = 1;
+  EXPECT_FALSE(is_one_lasting_put(requests));
+}
+
 TEST(Plan, ARefusedPutGivesNoVersionOfARecordThatItHasNotRead) {
   const Fetched unread;
   EXPECT_EQ(when_full(TESSERA_PUT, &unread), std::pair(uint32_t{TESSERA_FULL}, uint64_t{0}));

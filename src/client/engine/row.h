@@ -72,7 +72,7 @@ class Row : protected Round, public Pooled {
   // Reads the shard's epoch on the home behind the round's other verbs. Runs `Next` only if the home showed
   // the route's epoch, and retries otherwise. So no step can act on the bytes of a home that has been fenced.
   template <auto Next>
-  void await_home() {
+  [[gnu::always_inline]] void await_home() {
     fence(home(), Directory::signs(party_->shard_number), sizeof(Signs));
     ++cluster().stats().round_trips;
     then([](Round& round) {
@@ -84,7 +84,7 @@ class Row : protected Round, public Pooled {
   // Runs `Next` when the round has ended, whether or not it was answered, and in whatever epoch. It is for
   // records, which prove by themselves what they are, and for the steps of a Commit, which judge each epoch.
   template <auto Next>
-  void await_unfenced() {
+  [[gnu::always_inline]] void await_unfenced() {
     ++cluster().stats().round_trips;
     then([](Round& round) { run<Next>(static_cast<Row&>(round)); });
   }

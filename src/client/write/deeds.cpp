@@ -16,7 +16,7 @@ void Write::take_latch() {
   if (!cluster().batching() || first_.route || search_ || !all_blind(requests_) ||
       !route().layout.index().has_deeds() || !home().open())
     return;
-  latch_.take(*this, route(), hash_, route().layout.buckets(hash_)[0],
+  latch_.take(*this, route(), hash_, bucket_starts_[0],
               cluster().peers().sender().clock().unix_ms(begin().time));
 }
 
@@ -50,7 +50,7 @@ void Write::heed_latch(LatchWord holder) {
   if (holder.check != holder.right_check()) return;
   const int64_t now_ms = cluster().peers().sender().clock().unix_ms(cluster().env().now());
   if (holder.is_stale(now_ms, route().epoch))
-    return shard().call_keeper(route(), Call::kFreeLatch, route().layout.buckets(hash_)[0]);
+    return shard().call_keeper(route(), Call::kFreeLatch, bucket_starts_[0]);
   if (holder.key_tag == hash_.tag() && holder.is_fresh(now_ms)) looks_left_ = kLooksAtALatch;
 }
 

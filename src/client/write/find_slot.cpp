@@ -22,6 +22,7 @@ void set_aside(Shard& shard, List<Submission>& requests) {
 }  // namespace
 
 void Write::look_up() {
+  bucket_starts_ = route().layout.buckets(hash_);
   race_if_late();
   shard().log().prepare();
   if (!engine().abandoned().empty() && awaits_abandoned_record()) return;
@@ -83,7 +84,7 @@ Write::Search& Write::search() {
 
 // They end the round that has been begun.
 void Write::read_buckets(State state) {
-  const auto starts = route().layout.buckets(hash_);
+  const auto& starts = bucket_starts_;
   Link& link = home();
   for (size_t i = 0; i < starts.size(); ++i)
     read_in_place(link, route().slot_address(starts[i]), kBucketSlots * kWordBytes, buckets_[i]);
@@ -105,7 +106,7 @@ void Write::after_buckets() {
       if (!may_hold(slot, hash_)) continue;
       buckets_ = {};
       shard().log().inserts().note_unforeseen_save();
-      const SlotAt seen{route().layout.buckets(hash_)[i] + place, slot};
+      const SlotAt seen{bucket_starts_[i] + place, slot};
       return latch_ ? see_under_latch(seen, latch_.deed(i, place)) : see(seen);
     }
   }
