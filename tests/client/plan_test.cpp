@@ -62,9 +62,9 @@ TEST(Plan, TheShortcutOfALastingPutGivesWhatThePlannerWould) {
   const auto fields = [](const Plan& made, const Outcome& told) {
     return std::tuple(made.kind, made.lacks_time, made.blind, made.ghost, made.memory_full, made.requests,
                       made.expires_at_ms, made.value, made.value_owner.size(), made.ids.size(), made.new_ids,
-                      made.kept_version.slot, made.kept_version.number, made.extensions.size(), told.cause.status,
-                      told.version.slot, told.version.number, told.expires_at_ms, told.counter, told.repeated, told.wrote_last,
-                      told.repeatable);
+                      made.kept_version.slot, made.kept_version.number, made.extensions.size(),
+                      told.cause.status, told.version.slot, told.version.number, told.expires_at_ms,
+                      told.counter, told.repeated, told.wrote_last, told.repeatable);
   };
   EXPECT_EQ(fields(plan, outcome), fields(planned.plan, planned.outcomes[0]));
   put.expires_at_ms = 1;

@@ -281,7 +281,7 @@ class Write final : public Row {
   std::unique_ptr<Search> search_;
   SlotAt seen_;  // The slot that the write is working on, as the home last showed it.
   std::array<SlotIndex, kKeyBuckets> bucket_starts_;  // On the route of the last look_up().
-  Word shown_;   // Where a READ of that slot lands.
+  Word shown_;                                        // Where a READ of that slot lands.
   std::array<Slice, kKeyBuckets> buckets_;
   Latch latch_;
   FirstSight first_;
