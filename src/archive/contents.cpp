@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <memory_resource>
-#include <unordered_set>
 
 #include "format/guard.h"
 
@@ -13,6 +11,35 @@ namespace {
 [[noreturn]] void refuse(const std::string& file, uint64_t offset) {
   throw Refusal(file + " is damaged in the batch at byte " + std::to_string(offset));
 }
+
+// A set with open addressing, because a node for each key was most of the time that a check took.
+class SeenKeys {
+ public:
+  void make_room(size_t more) {
+    if ((count_ + more) * 4 <= slots_.size() * 3) return;
+    const auto old = std::exchange(slots_, std::vector<Word>(std::bit_ceil((count_ + more) * 3 / 2)));
+    count_ = 0;
+    for (const Word hash : old) {
+      if (hash != Word{}) insert(hash);
+    }
+  }
+  void prefetch(Word hash) const { __builtin_prefetch(&slots_[hash.low & (slots_.size() - 1)]); }
+  // False if it had that one.
+  bool insert(Word hash) {
+    for (size_t at = hash.low;; ++at) {
+      Word& slot = slots_[at & (slots_.size() - 1)];
+      if (slot == hash) return false;
+      if (slot != Word{}) continue;
+      slot = hash;
+      ++count_;
+      return true;
+    }
+  }
+
+ private:
+  std::vector<Word> slots_ = std::vector<Word>(64);
+  size_t count_ = 0;
+};
 
 }  // namespace
 
@@ -84,9 +111,8 @@ bool Contents::joins_a_history(const Entry& entry) {
 }
 
 void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
-  using Spread = decltype([](const KeyHash& hash) noexcept { return hash.low; });
-  std::pmr::monotonic_buffer_resource memory;
-  std::pmr::unordered_set<KeyHash, Spread> seen(&memory);
+  SeenKeys seen;
+  std::vector<Word> hashes;
   std::vector<char> buffer;
   std::vector<Entry> entries;
   for (size_t batch = batches_.size(); batch-- > 0;) {
@@ -95,11 +121,17 @@ void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
     read_all(batches_[batch], buffer, entries);
     if (header.has(BatchHeader::kOfBase) && !entries.empty() && !histories_->note)
       histories_->note = ShardNote::from(entries.front());
+    seen.make_room(entries.size());
+    hashes.clear();
+    for (const Entry& entry : entries) {
+      // No user knows this seed, so none can make two keys collide.
+      const KeyHash hash(entry.key, header.stream);
+      seen.prefetch(hashes.emplace_back(hash.low, hash.high | 1));
+    }
     std::vector<bool> kept;
     for (size_t i = entries.size(); i-- > 0;) {
       const Entry& entry = entries[i];
-      // No user knows this seed, so none can make two keys collide.
-      if (entry.overtaken || !seen.insert(KeyHash(entry.key, header.stream)).second ||
+      if (entry.overtaken || !seen.insert(hashes[i]) ||
           joins_a_history(entry) || (entry.absent && entry.request_ids.empty()) ||
           (wanted && !wanted(entry.key)))
         continue;
