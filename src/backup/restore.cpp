@@ -205,7 +205,7 @@ class Loader {
 
 }  // namespace
 
-unsigned usual_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 16U); }
+unsigned usual_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U); }
 
 uint64_t verify(Reader& file, unsigned threads) {
   file.rewind();

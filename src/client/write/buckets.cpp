@@ -3,24 +3,18 @@
 namespace tessera {
 
 void Buckets::assign(const Route& route, KeyHash hash, const std::array<Slice, kKeyBuckets>& read) {
-  if (std::exchange(mask_, route.home().mask) != route.home().mask) sound_.reset();
+  mask_ = route.home().mask;
   fingerprint_ = hash.fingerprint();
   starts_ = route.layout.buckets(hash);
-  for (size_t i = 0; i < size(); ++i) {
-    const auto word = load<Word>(read[i / kBucketSlots].data + (i % kBucketSlots * kWordBytes));
-    if (sound_[i] && words_[i] != word) sound_[i] = false;
-    words_[i] = word;
-  }
+  for (size_t i = 0; i < size(); ++i)
+    words_[i] = load<Word>(read[i / kBucketSlots].data + (i % kBucketSlots * kWordBytes));
 }
 
 bool Buckets::intact(bool restores) const {
-  for (size_t i = 0; i < size(); ++i) {
-    if (sound_[i]) continue;
-    const Slot slot(words_[i] ^ mask_);
-    if (casts_doubt(slot, fingerprint_) && !(restores && slot.intact() && slot.given_up())) return false;
-    sound_[i] = !slot.lost();
-  }
-  return true;
+  return std::ranges::all_of(words_, [&](Word word) {
+    const Slot slot(word ^ mask_);
+    return !casts_doubt(slot, fingerprint_) || (restores && slot.intact() && slot.given_up());
+  });
 }
 
 std::optional<SlotIndex> Buckets::damaged_slot(const BucketAnchors& anchors) const {

@@ -1,8 +1,6 @@
 // A copy of all the slots in which a key may be.
 #pragma once
 
-#include <bitset>
-
 #include "client/read/lookup.h"
 
 namespace tessera {
@@ -28,8 +26,6 @@ class Buckets {
  private:
   Word mask_;
   uint32_t fingerprint_;
-  // The slots that have been found intact and not lost. An insert reads them twice, and few change.
-  mutable std::bitset<kPlaces> sound_;
   std::array<SlotIndex, kKeyBuckets> starts_;
   std::array<Word, kPlaces> words_;
 };
