@@ -131,6 +131,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A keeper does once what each of its shards did](wide-clusters.md)
 - [One group and four, on separate machines](one-and-four-groups.md)
 - [The fleet](the-fleet.md)
+- [Where the fleet's time goes](where-the-time-goes.md)
 
 ## Backups and the archive
 
