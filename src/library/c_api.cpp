@@ -8,7 +8,6 @@
 #include "client/step_report.h"
 #include "config/config.h"
 #include "format/known_answers.h"
-#include "library/no_cancellation.h"
 #include "library/polled_client.h"
 #include "library/threaded_client.h"
 
@@ -23,6 +22,32 @@ uint64_t forks = 0;
 // A forked child shares the sockets. Whatever it sent or read there would pair the parent's verbs with the
 // wrong replies.
 bool inherited(const tessera_client* client) { return client->forks_at_open != forks; }
+
+// A cancelled thread is unwound from its next system call that can wait, which no request would survive.
+class NoCancellation {
+ public:
+  NoCancellation() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  NoCancellation(const NoCancellation&) = delete;
+  NoCancellation& operator=(const NoCancellation&) = delete;
+  ~NoCancellation() { pthread_setcancelstate(before_, &before_); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
+// Every call that runs a client's code passes through here, so that code need not know which of its steps
+// could act on a cancellation. A forked child gets `refusal`.
+template <class Work, class Result = std::invoke_result_t<Work>>
+Result enter(const tessera_client* client, std::type_identity_t<Result> refusal, Work work) {
+  if (inherited(client)) return refusal;
+  const NoCancellation whole;
+  return work();
+}
+
+template <class Work>
+void enter(const tessera_client* client, Work work) {
+  enter(client, false, [&] { return work(), true; });
+}
 
 // Between two calls a thread can be unwound, unless an update's function may still need its stack.
 void act_on_cancellation(tessera_client* client) {
@@ -81,6 +106,7 @@ Verdict open(const tessera_options& given, tessera_client*& client) {
 }  // namespace tessera::library
 
 namespace library = tessera::library;
+using library::enter;
 using library::inherited;
 
 extern "C" {
@@ -107,30 +133,29 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
 }
 
 tessera_status tessera_open_status(tessera_client* client) {
-  return inherited(client) ? TESSERA_INVALID : client->open_status();
+  return enter(client, TESSERA_INVALID, [&] { return client->open_status(); });
 }
 
 size_t tessera_flush(tessera_client* client, int64_t timeout_us) {
-  const library::NoCancellation whole;
-  return inherited(client) ? 0 : client->flush(library::limit_of(timeout_us));
+  return enter(client, 0, [&] { return client->flush(library::limit_of(timeout_us)); });
 }
 
 void tessera_close(tessera_client* client) {
-  const library::NoCancellation whole;
-  if (client != nullptr && !inherited(client)) delete client;
+  if (client != nullptr) enter(client, [&] { delete client; });
 }
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   library::act_on_cancellation(client);
-  if (inherited(client)) return TESSERA_INVALID;
-  if (client->cancelled)
-    return client->error.set({TESSERA_INVALID, "a thread was cancelled inside this client: open another"});
-  try {
-    if (request->size >= sizeof *request) return client->submit(*request);
-    return client->submit(library::widen(*request));
-  } catch (const std::bad_alloc&) {
-    return client->error.set(library::kNoMemory);
-  }
+  return enter(client, TESSERA_INVALID, [&] {
+    if (client->cancelled)
+      return client->error.set({TESSERA_INVALID, "a thread was cancelled inside this client: open another"});
+    try {
+      if (request->size >= sizeof *request) return client->submit(*request);
+      return client->submit(library::widen(*request));
+    } catch (const std::bad_alloc&) {
+      return client->error.set(library::kNoMemory);
+    }
+  });
 }
 
 const char* tessera_last_error(const tessera_client* client) {
@@ -139,8 +164,7 @@ const char* tessera_last_error(const tessera_client* client) {
 
 size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity, int64_t timeout_us) {
   library::act_on_cancellation(client);
-  const library::NoCancellation whole;
-  return inherited(client) ? 0 : client->poll({results, capacity}, library::limit_of(timeout_us));
+  return enter(client, 0, [&] { return client->poll({results, capacity}, library::limit_of(timeout_us)); });
 }
 
 size_t tessera_step_count(const tessera_result* result) { return tessera::step_count(*result); }
@@ -151,30 +175,33 @@ tessera_result tessera_step_result(const tessera_result* result, size_t index) {
 }
 
 tessera_status tessera_pin_results(tessera_client* client) {
-  if (inherited(client)) return TESSERA_INVALID;
-  try {
-    client->pin_results();
-    return TESSERA_OK;
-  } catch (const std::bad_alloc&) {
-    return client->error.set(library::kNoMemory);
-  }
+  return enter(client, TESSERA_INVALID, [&] {
+    try {
+      client->pin_results();
+      return TESSERA_OK;
+    } catch (const std::bad_alloc&) {
+      return client->error.set(library::kNoMemory);
+    }
+  });
 }
 
 void tessera_unpin_results(tessera_client* client) {
-  if (!inherited(client)) client->unpin_results();
+  enter(client, [&] { client->unpin_results(); });
 }
 
 int tessera_fd(const tessera_client* client) { return client->fd(); }
 
 int64_t tessera_poll_due_us(const tessera_client* client) {
-  const auto due = inherited(client) ? std::nullopt : client->poll_due();
+  const auto due = enter(client, std::nullopt, [&] { return client->poll_due(); });
   return due ? std::chrono::ceil<std::chrono::microseconds>(*due).count() : -1;
 }
 
-int64_t tessera_time_ms(tessera_client* client) { return inherited(client) ? 0 : client->time_ms(); }
+int64_t tessera_time_ms(tessera_client* client) {
+  return enter(client, 0, [&] { return client->time_ms(); });
+}
 
 void tessera_get_stats(const tessera_client* client, tessera_stats* stats) {
-  tessera_stats all = inherited(client) ? tessera_stats{} : client->stats();
+  tessera_stats all = enter(client, {}, [&] { return client->stats(); });
   all.size = std::min<uint32_t>(stats->size, sizeof all);
   std::memcpy(stats, &all, all.size);
 }

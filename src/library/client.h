@@ -33,7 +33,6 @@ struct tessera_client {
   tessera_client& operator=(const tessera_client&) = delete;
   virtual ~tessera_client() = default;
 
-  // It must reach no point at which a thread can be cancelled, unless it puts that off.
   virtual tessera_status submit(const tessera_request& request) = 0;
   virtual size_t poll(std::span<tessera_result> results, Limit wait) = 0;
   virtual size_t flush(Limit wait) = 0;

@@ -6,7 +6,6 @@
 #include <array>
 
 #include "client/request.h"
-#include "library/no_cancellation.h"
 #include "net/guest.h"
 
 namespace tessera::library {
@@ -35,7 +34,6 @@ ThreadedClient::Flag::Flag() : event_(net::or_throw(eventfd(0, EFD_NONBLOCK | EF
 
 void ThreadedClient::Flag::set(bool value) {
   if (std::exchange(value_, value) == value) return;
-  const NoCancellation whole;
   eventfd_t ignored = 0;
   value ? eventfd_write(event_.get(), 1) : eventfd_read(event_.get(), &ignored);
 }

@@ -65,6 +65,22 @@ TEST_F(Guest, ACancellationWaitsForAnUpdateAndAClose) {
   }
 }
 
+// A large batch makes a submit read a file of /proc, which is a point of cancellation.
+TEST_F(Guest, ACancellationActsInNoCallWhileAnUpdateIsInFlight) {
+  constexpr size_t kGets = 300;
+  const tessera_update_fn write = [](void* /*context*/, tessera_item* /*item*/) { return TESSERA_WRITE; };
+  size_t accepted = 0;
+  std::thread([&] {
+    accepted += client.submit(Request::update("k", write, nullptr)) == TESSERA_OK;
+    pthread_cancel(pthread_self());
+    for (size_t i = 0; i < kGets; ++i)
+      accepted += client.submit(Request::get("other").tag(i + 1)) == TESSERA_OK;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+  }).join();
+  EXPECT_EQ(accepted, kGets + 1);
+  EXPECT_EQ(drain(client).size(), kGets + 1);
+}
+
 TEST_F(Guest, ACancelledPollLosesNoResult) {
   ASSERT_EQ(client.submit(Request::increment("sold").tag(7)), TESSERA_OK);
   ASSERT_THAT(client.increment("sold"), is_ok());
