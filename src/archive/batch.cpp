@@ -27,7 +27,7 @@ struct EntryHeader {
     return uint64_t{key_bytes} + value_bytes + id_bytes + extension_bytes + (keeps_version * kWordBytes);
   }
   bool plausible() const {
-    return key_bytes <= kMaxKeyBytes && body_bytes() <= kMaxRecordBytes && step <= version &&
+    return key_bytes <= kHiddenKeyBytes && body_bytes() <= kMaxRecordBytes && step <= version &&
            id_bytes % sizeof(RequestId) == 0 && (absent == 0 || (value_bytes == 0 && expires_at_ms == 0));
   }
 };

@@ -102,7 +102,7 @@ void Contents::gather_recent(const Line::Shard& line) {
 }
 
 bool Contents::joins_a_history(const Entry& entry) {
-  if (entry.extensions.empty() && (histories_->keys.empty() || !histories_->keys.contains(entry.key)))
+  if (!has_guard(entry.extensions) && (histories_->keys.empty() || !histories_->keys.contains(entry.key)))
     return false;
   const Entry copy = histories_->keep(entry);
   auto& sightings = histories_->keys[copy.key].sightings;
@@ -131,9 +131,8 @@ void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
     std::vector<bool> kept;
     for (size_t i = entries.size(); i-- > 0;) {
       const Entry& entry = entries[i];
-      if (entry.overtaken || !seen.insert(hashes[i]) ||
-          joins_a_history(entry) || (entry.absent && entry.request_ids.empty()) ||
-          (wanted && !wanted(entry.key)))
+      if (entry.overtaken || !seen.insert(hashes[i]) || joins_a_history(entry) ||
+          (entry.absent && entry.request_ids.empty()) || (wanted && !wanted(entry.key)))
         continue;
       kept.resize(entries.size());
       kept[i] = true;

@@ -239,10 +239,12 @@ class Search {
 
   static Entry resolved(Entry entry, const Decided& decided, Cut& cut) {
     const Guard guard = guard_in(&entry);
+    uint8_t type = guard.type;
     if (guard.pending() && !entry.absent) entry.expires_at_ms = guard.expires_at_ms;
     if (guard.intent && guard.intent->changes && decided.contains(guard.intent->id.word)) {
       const KeyContents& next = guard.intent->next;
       entry.absent = !next.present;
+      type = next.type;
       entry.value = next.present ? next.value : Bytes();
       entry.expires_at_ms = next.present ? next.expires_at_ms : 0;
       std::vector<RequestId>& ids =
@@ -251,7 +253,8 @@ class Search {
       note_later_write(ids);
       entry.request_ids = bytes_in(ids);
     }
-    return {entry.key, entry.value, entry.expires_at_ms, entry.absent, entry.request_ids};
+    return {entry.key,    entry.value,       entry.expires_at_ms,
+            entry.absent, entry.request_ids, extensions_of_type(type)};
   }
 
   std::vector<Life> lives_;

@@ -8,7 +8,8 @@ namespace tessera::backup {
 namespace {
 
 struct EntryHeader {
-  uint32_t key_bytes = 0;
+  uint32_t key_bytes : 24 = 0;
+  uint32_t type : 8 = 0;
   uint32_t value_bytes = 0;
   int64_t expires_at_ms = 0;
 };
@@ -31,8 +32,8 @@ BlockBuilder BlockBuilder::last(uint64_t entries_in_file) {
 }
 
 void BlockBuilder::add(const Entry& entry) {
-  const EntryHeader header{static_cast<uint32_t>(entry.key.size()), static_cast<uint32_t>(entry.value.size()),
-                           entry.expires_at_ms};
+  const EntryHeader header{static_cast<uint32_t>(entry.key.size()), entry.type,
+                           static_cast<uint32_t>(entry.value.size()), entry.expires_at_ms};
   bytes_.append(bytes_of(header)).append(entry.key).append(entry.value);
   ++entries_;
 }
@@ -53,12 +54,17 @@ bool decode_entries(Bytes payload, uint32_t count, std::vector<Entry>& entries) 
   while (payload.size() >= sizeof(EntryHeader)) {
     const auto header = load<EntryHeader>(payload.data());
     payload.remove_prefix(sizeof header);
-    if (header.key_bytes > TESSERA_MAX_KEY_BYTES || header.value_bytes > TESSERA_MAX_VALUE_BYTES ||
-        header.expires_at_ms < 0 || header.key_bytes + header.value_bytes > payload.size()) {
+    if (header.key_bytes > TESSERA_MAX_KEY_BYTES || header.type > TESSERA_LIST ||
+        header.value_bytes > TESSERA_MAX_VALUE_BYTES || header.expires_at_ms < 0 ||
+        header.key_bytes + header.value_bytes > payload.size()) {
       return false;
     }
     entries.push_back({payload.substr(0, header.key_bytes),
-                       payload.substr(header.key_bytes, header.value_bytes), header.expires_at_ms});
+                       payload.substr(header.key_bytes, header.value_bytes),
+                       header.expires_at_ms,
+                       false,
+                       {},
+                       static_cast<uint8_t>(header.type)});
     payload.remove_prefix(header.key_bytes + header.value_bytes);
   }
   return payload.empty() && entries.size() == count;

@@ -38,6 +38,7 @@ struct Entry {
   int64_t expires_at_ms = 0;
   bool absent = false;  // Only an archive has these two.
   Bytes request_ids;
+  uint8_t type = 0;  // A tessera_type.
 
   friend bool operator==(const Entry&, const Entry&) = default;
 };

@@ -46,7 +46,8 @@ uint64_t delete_keys(Session& session, std::vector<std::string> keys, tessera_co
                                                             .op = TESSERA_DELETE,
                                                             .tag = unsent.front(),
                                                             .key = {key.data(), key.size()},
-                                                            .condition = condition});
+                                                            .condition = condition,
+                                                            .with_values = kOwnMark});
       if (status == TESSERA_BUSY) break;
       if (status != TESSERA_OK) throw Failure(status, session.store().last_error());
     }
@@ -144,7 +145,9 @@ class Loader {
            .value = {entry.value.data(), entry.value.size()},
            .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
            .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
-           .expiry_ms = entry.expires_at_ms},
+           .expiry_ms = entry.expires_at_ms,
+           .delta = absent ? 0 : entry.type,
+           .with_values = kOwnMark},
           entry.request_ids);
       if (status == TESSERA_BUSY) return;
       if (status != TESSERA_OK) throw Failure(status, session_.store().last_error());

@@ -22,8 +22,12 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
   };
   for (std::optional<uint64_t> cursor = take_shard(); cursor && !crew.stopping();) {
     const tessera_result& page = session.read_page(*cursor, true);
-    for (const tessera_entry& entry : std::span(page.entries, page.entry_count)) {
-      block.add({bytes(entry.key), bytes(entry.value), entry.expires_at_ms});
+    for (size_t i = 0; i < page.entry_count; ++i) {
+      const tessera_entry& entry = page.entries[i];
+      block.add({.key = bytes(entry.key),
+                 .value = bytes(entry.value),
+                 .expires_at_ms = entry.expires_at_ms,
+                 .type = static_cast<uint8_t>(page.value.data[i])});
       if (block.full()) write_block();
     }
     if (page.cursor == 0) break;

@@ -1,5 +1,7 @@
 #include "backup/session.h"
 
+#include "format/own_request.h"
+
 #include <thread>
 
 #include "backup/crew.h"
@@ -51,7 +53,7 @@ const tessera_result& Session::read_page(uint64_t cursor, bool with_values, Byte
                              .key = {prefix.data(), prefix.size()},
                              .cursor = cursor,
                              .count = kPageKeys,
-                             .with_values = with_values ? 1U : 0U};
+                             .with_values = kOwnMark | (with_values ? 1U : 0U)};
   const tessera_result& page = results_.front();
   insist([&] {
     if (const tessera_status refused = store_.submit(scan); refused != TESSERA_OK)

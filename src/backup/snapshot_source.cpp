@@ -4,6 +4,7 @@
 
 #include "backup/crew.h"
 #include "backup/failure.h"
+#include "format/guard.h"
 
 namespace tessera::backup {
 namespace {
@@ -76,7 +77,8 @@ bool SnapshotSource::next(Block& block) {
   block.entries.clear();
   for (size_t i = part; i < entries.size(); i += parts) {
     const archiver::Entry& entry = entries[i];
-    block.entries.push_back({entry.key, entry.value, entry.expires_at_ms, entry.absent, entry.request_ids});
+    block.entries.push_back({entry.key, entry.value, entry.expires_at_ms, entry.absent, entry.request_ids,
+                             type_in(entry.extensions)});
   }
   return true;
 }

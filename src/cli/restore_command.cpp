@@ -32,8 +32,7 @@ struct Flags : BulkFlags {
   bool chooses() const { return !keys.empty() || !prefixes.empty(); }
   bool is_whole() const { return part.count == 1 && !chooses(); }
   bool wants(Bytes key) const {
-    return !chooses() || std::ranges::count(keys, key) != 0 ||
-           std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
+    return !chooses() || std::ranges::count(keys, name_in(key)) != 0 || has_prefix(prefixes, key);
   }
 };
 

@@ -9,7 +9,8 @@ namespace tessera {
 namespace {
 
 tessera_action erase_part_or_value(void* context, tessera_item* item) {
-  return erase_part(context, item) == TESSERA_WRITE ? TESSERA_WRITE : TESSERA_REMOVE;
+  return item->reserved_type == TESSERA_STRING && erase_part(context, item) == TESSERA_WRITE ? TESSERA_WRITE
+                                                                                             : TESSERA_REMOVE;
 }
 
 }  // namespace
@@ -28,7 +29,7 @@ Task<> delete_page(Engine& engine, Cluster& cluster, std::unique_ptr<Submission>
     if (may_have_tags) {
       write->update = erase_part_or_value;
       write->update_context = &emptied_part;
-      write->keeps_expiry = write->only_empties = true;
+      write->keeps_expiry = write->only_empties = write->is_own = true;
     }
     engine.start(std::move(write));
   }

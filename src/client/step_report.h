@@ -4,20 +4,20 @@
 
 #include <cstring>
 
-#include "tessera/tessera.h"
+#include "format/own_request.h"
 
 namespace tessera {
 
 struct StepReport {
   // TESSERA_OK, or TESSERA_ABSENT if a get, delete or expire found no value. When one step has stopped the
-  // transaction, that step alone has the transaction's status.
+  // transaction, that step alone has the transaction's status. See is_head() for a get of a collection.
   uint64_t status = TESSERA_OK;
   tessera_version version{};  // Of the value that it read or wrote.
   int64_t counter = 0;
 };
 
 inline size_t step_count(const tessera_result& result) {
-  return result.value.size == 0 ? 0 : result.entry_count;
+  return result.value.size == result.entry_count * sizeof(StepReport) ? result.entry_count : 0;
 }
 
 // `index` must be below step_count().
@@ -30,7 +30,9 @@ inline tessera_result step_of(const tessera_result& result, size_t index) {
           .version = report.version,
           .expires_at_ms = result.entries[index].expires_at_ms,
           .counter = report.counter,
-          .message = report.status == result.status ? result.message : ""};
+          .message = report.status == result.status     ? result.message
+                     : report.status == TESSERA_INVALID ? kHoldsCollection
+                                                        : ""};
 }
 
 }  // namespace tessera

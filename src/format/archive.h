@@ -5,6 +5,7 @@
 //                         temporary: level 3 then writes that, and skips what it reads.
 //   io.tagged(1, c)       A field of format 4. These come last, with rising tags. One that is zero or empty,
 //                         or equals a third argument, is not stored. At level 3 it must be so.
+//                         Tags from 160 on are of format 5, and must be so at level 4 too.
 //
 // At level 4 every struct ends with a zero in the place of a tag. A tag that the reader does not know fails
 // the whole reading: it may carry a rule, and a keeper that skipped it would drop it from the next view.
@@ -28,11 +29,11 @@ constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kOldestLevel = 3;  // It is still read, and structs without a level are written in it.
 constexpr uint32_t kTaggedLevel = 4;  // The same for those that have tagged fields.
 constexpr uint32_t kLowestServedLevel = 4;
-#ifdef TESSERA_SIMULATION
-constexpr uint32_t kLatestLevel = 5;  // It adds nothing, and lets the simulator rehearse the next upgrade.
-#else
-constexpr uint32_t kLatestLevel = 4;
-#endif
+constexpr uint32_t kCollectionsLevel = 5;  // It has typed values and hidden keys.
+constexpr uint32_t kLatestLevel = 5;
+constexpr uint8_t kFirstTagOfLevel5 = 160;
+constexpr const char* kNeedsLevel5 =
+    "the cluster has format 4, and this needs format 5; run `tessera upgrade`";
 // Why no program touches a cluster below the lowest level that is served.
 constexpr const char* kUpgradeFirst =
     "the cluster has format 3; first run `tessera upgrade` of release 0.4.0, as the changelog says";
@@ -54,7 +55,7 @@ class Writer {
     TESSERA_CHECK(tag > std::exchange(last_tag_, tag), "tags must rise");
     const std::string bytes = alone(value);
     if (bytes == alone(absent)) return;
-    fits_level_ = fits_level_ && level_ > kOldestLevel;
+    fits_level_ = fits_level_ && level_ >= (tag < kFirstTagOfLevel5 ? kTaggedLevel : kCollectionsLevel);
     put(tag);
     out_ += bytes;
   }
@@ -165,7 +166,7 @@ std::optional<std::string> try_encode(T value, uint32_t level) {
 template <class T>
 std::string encode(T value, uint32_t level) {
   auto bytes = try_encode(std::move(value), level);
-  TESSERA_CHECK(bytes.has_value(), "a field of format 4 is set at level 3");
+  TESSERA_CHECK(bytes.has_value(), "a field is set that its level does not have");
   return std::move(*bytes);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "format/hash.h"
+#include "format/hidden_key.h"
 
 namespace tessera {
 
@@ -13,7 +14,10 @@ using Prefixes = std::vector<std::string>;  // The empty one stands for every ke
 
 // Given a prefix in place of a key, it tells of all the keys that start with that.
 inline bool has_prefix(const Prefixes& prefixes, Bytes key) {
-  return std::ranges::any_of(prefixes, [key](const std::string& prefix) { return key.starts_with(prefix); });
+  const Bytes name = name_in(key);
+  return !is_ring(key) && std::ranges::any_of(prefixes, [name](const std::string& prefix) {
+    return name.starts_with(prefix);
+  });
 }
 
 inline bool covers(const Prefixes& wide, const Prefixes& narrow) {

@@ -1,6 +1,7 @@
 #include "format/guard.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "format/extensions.h"
@@ -64,31 +65,74 @@ void put_guard(auto& io, const Guard& guard) {
   for (const Decision& decision : guard.decisions) visit_decision(io, decision);
 }
 
+struct Types {
+  uint8_t own = TESSERA_STRING;
+  uint8_t next = TESSERA_STRING;
+
+  bool are_stored() const { return own != TESSERA_STRING || next != TESSERA_STRING; }
+};
+
+Types types_of(const Guard& guard) {
+  return {guard.type, guard.intent ? guard.intent->next.type : uint8_t{0}};
+}
+
+Types types_in(Bytes extensions) {
+  for (Reader reader{extensions}; !reader.rest.empty();) {
+    ExtensionHeader header{};
+    reader(header);
+    const Bytes body = reader.take(header.size);
+    if (header.tag == kTypesTag && body.size() == sizeof(Types)) return load<Types>(body.data());
+  }
+  return {};
+}
+
 }  // namespace
+
+uint8_t type_in(Bytes extensions) { return types_in(extensions).own; }
+
+Bytes extensions_of_type(uint8_t type) {
+  static const auto all = [] {
+    std::array<std::string, 256> made;
+    for (size_t each = 1; each < made.size(); ++each)
+      made[each] = extension(kTypesTag, bytes_of(Types{.own = static_cast<uint8_t>(each)}));
+    return made;
+  }();
+  return all[type];
+}
 
 bool Guard::has_decision_of(TransactionId id) const {
   return std::ranges::find(decisions, id, &Decision::id) != decisions.end();
 }
 
 uint64_t Guard::size() const {
-  if (empty()) return 0;
-  Measurer measurer{sizeof(ExtensionHeader)};
+  Measurer measurer{types_of(*this).are_stored() ? kTypesBytes : 0};
+  if (empty()) return measurer.size;
+  measurer(ExtensionHeader{});
   put_guard(measurer, *this);
   return measurer.size;
 }
 
 Buffer Guard::encode() const {
   Buffer bytes(size());
-  if (empty()) return bytes;
+  const Types types = types_of(*this);
   Writer writer{bytes.data()};
-  writer(ExtensionHeader{kGuardTag, static_cast<uint32_t>(bytes.size() - sizeof(ExtensionHeader))});
-  put_guard(writer, *this);
+  if (!empty()) {
+    const uint64_t others = sizeof(ExtensionHeader) + (types.are_stored() ? kTypesBytes : 0);
+    writer(ExtensionHeader{kGuardTag, static_cast<uint32_t>(bytes.size() - others)});
+    put_guard(writer, *this);
+  }
+  if (types.are_stored()) {
+    writer(ExtensionHeader{kTypesTag, sizeof types});
+    writer(types);
+  }
   return bytes;
 }
 
 std::optional<Guard> Guard::decode(Bytes extensions) {
   Guard guard;
   if (extensions.empty()) return guard;
+  const Types types = types_in(extensions);
+  guard.type = types.own;
   // No tag is lower, so the guard comes first.
   Reader reader{extensions};
   ExtensionHeader header{kGuardTag, 0};
@@ -97,7 +141,7 @@ std::optional<Guard> Guard::decode(Bytes extensions) {
   reader.rest = reader.take(header.size);
   bool has_intent = false;
   visit(reader, guard.expires_at_ms, guard.fenced, has_intent);
-  if (has_intent) visit_intent(reader, guard.intent.emplace());
+  if (has_intent) visit_intent(reader, guard.intent.emplace(Intent{.next = {.type = types.next}}));
   while (!reader.rest.empty()) visit_decision(reader, guard.decisions.emplace_back());
   return reader.good ? std::optional(std::move(guard)) : std::nullopt;
 }
@@ -110,7 +154,8 @@ Guard guard_of(const Record& record) {
 
 KeyContents contents_of(const Record& record, const Guard& guard) {
   if (record.ghost || record.tombstone) return {};
-  return {true, guard.pending() ? guard.expires_at_ms : record.expires_at_ms, record.value};
+  return {true, guard.pending() ? guard.expires_at_ms : record.expires_at_ms, record.value,
+          type_in(record.extensions)};
 }
 
 Fate fate_of(const Intent& terms, const Guard& anchor, Word version, uint64_t losses) {

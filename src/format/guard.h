@@ -20,6 +20,10 @@
 namespace tessera {
 
 constexpr uint8_t kGuardTag = 1;
+// From level 5 on: the tessera_type of the record's value, and that of its intent's. It is there only if one
+// of them is a collection.
+constexpr uint8_t kTypesTag = 2;
+constexpr uint64_t kTypesBytes = 6;  // With its header.
 // The expiry of a pending record. Nothing deletes it, and its slot tells readers and writers to read it.
 constexpr int64_t kPendingExpiry = INT64_MAX;
 // After this long, anyone removes an intent or a decision. Until then an owner whose commit ended as unknown
@@ -40,6 +44,7 @@ struct KeyContents {
   bool present = false;
   int64_t expires_at_ms = 0;
   Bytes value;
+  uint8_t type = TESSERA_STRING;
 };
 
 // It keeps other writers off the key until its transaction has ended.
@@ -77,6 +82,7 @@ struct Guard {
   bool fenced = false;        // No transaction may use the key's present version as its ticket.
   std::optional<Intent> intent;
   PooledVector<Decision> decisions;
+  uint8_t type = TESSERA_STRING;  // Of the record's value. A guard that has only this is empty.
 
   bool pending() const { return intent || !decisions.empty(); }
   bool empty() const { return !pending() && !fenced; }
@@ -84,11 +90,17 @@ struct Guard {
   bool has_decision_of(TransactionId id) const;
 
   uint64_t size() const;  // Of the encoding.
-  // A record's extensions, which are empty for an empty guard.
+  // A record's extensions, which are empty for an empty guard of a string.
   Buffer encode() const;
   // The guard among a record's extensions, into which it points. Nothing if it is malformed.
   static std::optional<Guard> decode(Bytes extensions);
 };
+
+inline bool has_guard(Bytes extensions) { return extensions.starts_with(static_cast<char>(kGuardTag)); }
+// Of the value beside which these lie.
+uint8_t type_in(Bytes extensions);
+// Those of a record that has no guard. The bytes last for ever.
+Bytes extensions_of_type(uint8_t type);
 
 // The guard of a whole record, which only a bug could have left malformed.
 Guard guard_of(const Record& record);

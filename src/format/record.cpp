@@ -244,7 +244,7 @@ Bytes RecordCodec::peek_key(Bytes start) {
 bool RecordCodec::may_start(Bytes start, HashSeed hash_seed) {
   if (start.size() < kRecordHeaderBytes) return false;
   const Fields fields = load<Header>(start.data()).fields;
-  return fields.key_length <= kMaxKeyBytes && fields.size >= kRecordHeaderBytes + fields.key_length &&
+  return fields.key_length <= kHiddenKeyBytes && fields.size >= kRecordHeaderBytes + fields.key_length &&
          with_check(fields, KeyHash(peek_key(start), hash_seed).tag()).check == fields.check;
 }
 

@@ -20,6 +20,7 @@
 
 #include "base/buffer.h"
 #include "format/hash.h"
+#include "format/hidden_key.h"
 #include "format/index_shape.h"
 
 namespace tessera {
@@ -31,7 +32,7 @@ constexpr uint64_t kFrameMarkBytes = 8;
 // All of a frame that comes before its record.
 constexpr uint64_t kFrameHeadBytes = kFrameMarkBytes + 8;
 constexpr uint64_t kFrameKeyAt = kFrameHeadBytes + kRecordHeaderBytes;
-constexpr uint64_t kMaxKeyBytes = 1024;
+constexpr uint64_t kMaxKeyBytes = 1024;  // Of a user's. See kHiddenKeyBytes.
 // Enough for a value of the largest size, with its key and its annotations.
 constexpr uint64_t kMaxRecordBytes = 5 * kMiB;
 

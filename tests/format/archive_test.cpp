@@ -62,7 +62,7 @@ TEST(Archive, Level4StoresOnlyTheTagsThatAreSet) {
 TEST(Archive, AnUnknownTagOrLevelIsRefused) {
   EXPECT_EQ(archive::decode<After>(archive::encode(Later{.kept = 7}, 4)), After{.kept = 7});
   EXPECT_FALSE(archive::decode<After>(archive::encode(Later{7, {{}}}, 4)));
-  EXPECT_FALSE(archive::decode<After>(archive::encode(After{}, 5)));
+  EXPECT_FALSE(archive::decode<After>(archive::encode(After{}, kLatestLevel + 1)));
   EXPECT_FALSE(archive::decode<After>(archive::encode(After{}, 2)));
 }
 

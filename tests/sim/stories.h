@@ -86,6 +86,8 @@ std::vector<Story> etcd_stories();
 std::vector<Story> draft_stories();
 // A cluster whose level is raised, or is too low to be served.
 std::vector<Story> upgrade_stories();
+// Values that have a type, and hidden keys.
+std::vector<Story> format_stories();
 // Keys that are kept on disk, and disks that fail.
 std::vector<Story> archive_stories();
 std::vector<Story> backup_stories();

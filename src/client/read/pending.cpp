@@ -35,6 +35,11 @@ void Get::after_unknown_write(Cause cause) {
     end_sight(cause, seen.stamp);
     return true;
   }
+  if (!is_pending(record) && type_in(record.extensions) != TESSERA_STRING) {
+    answer_with(contents_of(record, guard_of(record)), version_of(shard().geometry(), candidate_, record),
+                bytes);
+    return true;
+  }
   if (!is_pending(record) || (record.ghost && TESSERA_MUTANT(ghost_is_absent))) return false;
   // The gets that it now waits for may need that memory.
   if (extras_) release_memory();
@@ -79,10 +84,13 @@ Task<> Get::read_in_turn() {
 
 void Get::answer_with(const KeyContents& contents, tessera_version version, const Buffer& owner) {
   if (!contents.present) return end(kAbsent);
-  answer({.value = {contents.value.data(), contents.value.size()},
+  const Cause cause = contents.type == TESSERA_STRING ? Cause{} : kNoString;
+  answer({.status = cause.status,
+          .value = {contents.value.data(), contents.value.size()},
           .version = version,
           .expires_at_ms = contents.expires_at_ms,
-          .message = ""},
+          .counter = contents.type,
+          .message = cause.message},
          owner);
 }
 

@@ -264,6 +264,9 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
   // The reads may have waited for long, and a life must not begin before them.
   time.latest_ms =
       std::max(time.latest_ms, host_.cluster.peers().sender().clock().latest_unix_ms(host_.env.now()));
+  for (size_t index = 0; index < steps_.size() && !request_->is_own; ++index) {
+    if (steps_[index].outcome.contents.type != TESSERA_STRING) return refuse(index, kNoString);
+  }
   PooledVector<tessera_item> items;
   PooledVector<tessera_item*> pointers;
   items.reserve(steps_.size());
@@ -288,6 +291,7 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
       replaced.push_back(
           std::exchange(step.request, host_.make_write(step.key(), TESSERA_PUT, bytes(item.value))));
       step.request->expires_at_ms = item.expires_at_ms;
+      if (request_->is_own) step.request->type = static_cast<uint8_t>(item.reserved_type);
       if (item.expires_at_ms > time.latest_ms && item.expires_at_ms != step.outcome.contents.expires_at_ms)
         note_life(time.latest_ms, item.expires_at_ms - time.latest_ms);
     } else if (verdict_ == TESSERA_WRITE && item.action == TESSERA_REMOVE) {
@@ -339,6 +343,8 @@ void Transaction::report(Cause cause) {
       if (applied && step->op == TESSERA_GET && step->condition == TESSERA_ALWAYS && function_ == nullptr) {
         entry.value = {outcome.contents.value.data(), outcome.contents.value.size()};
         page.records.push_back(outcome.owner);
+        if (outcome.contents.type != TESSERA_STRING)
+          report = {TESSERA_INVALID, outcome.version, outcome.contents.type};
       }
       page.entries.push_back(entry);
       store(reports.data() + (index * sizeof report), report);

@@ -57,7 +57,7 @@ Planner::Planner(const PlanInput& input, Planned& planned)
   }
   const int64_t expires_at_ms = guard_.pending() ? guard_.expires_at_ms : record.expires_at_ms;
   marked_until_ms_ = marked_until_ms(record);
-  if (!record.ghost) state_ = {true, expires_at_ms, record.value, given_.current->bytes};
+  if (!record.ghost) state_ = {true, expires_at_ms, record.value, given_.current->bytes, guard_.type};
   if (state_.present || marked_until_ms_ != 0) version_ = given_.version;
   // An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it back.
   // But a transaction has tested the value under its intent.
@@ -77,6 +77,7 @@ void Planner::replace(State next) {
   version_ = {};
   marked_until_ms_ = 0;
   guard_.fenced = false;
+  guard_.type = state_.type;
   note_later_write(plan_.ids);
   changed_ = true;
   if (TESSERA_MUTANT(replaced_value_gets_version)) state_since_ = last_writer_.value_or(0);
@@ -120,7 +121,7 @@ Cause Planner::attempt(const Submission& request) {
   if (verdict.status != TESSERA_OK) return verdict;
   if (was_declined(request) && !TESSERA_MUTANT(declined_id_applies)) return kDeclined;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
-  if (guard_.pending() && find_room(next.value.size(), given_.max_request_ids).status != TESSERA_OK)
+  if (guard_.pending() && find_room(next.stored_bytes(), given_.max_request_ids).status != TESSERA_OK)
     return kCrowded;
   replace(std::move(next));
   remember_id(request);
@@ -178,7 +179,7 @@ void Planner::finish() {
       plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing,
                .expired_ms = plan_.expired_ms};
   }
-  if (!guard_.empty()) add_guard();
+  if (!guard_.empty() || guard_.type != TESSERA_STRING) add_guard();
 }
 
 // Returns the key's memory of that id, or null.
@@ -240,7 +241,7 @@ void Planner::add_id(RequestId id, bool wrote_value) {
 
 Cause Planner::repeat(const Submission& request) {
   outcome().repeated = true;
-  if (request.op == TESSERA_INCREMENT && state_.present)
+  if (request.op == TESSERA_INCREMENT && state_.present && state_.type == TESSERA_STRING)
     outcome().counter = parse_counter(state_.value).value_or(0);
   return {};
 }
@@ -271,12 +272,15 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   const bool has_no_life = !request.keeps_expiry && request.expiry_is_relative && request.expires_at_ms <= 0;
   if (!next.present || has_no_life) next = {};
+  if (const Cause refusal = check_format(next); refusal.status != TESSERA_OK) return refusal;
   if (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms)
     plan_.expired_ms = std::max(plan_.expired_ms, std::exchange(next, {}).expires_at_ms);
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
   // id would grow the record, though. The release of a lease only shortens it.
   const bool is_holder = op_of(request) == TESSERA_LEASE && request.delta != 0;
-  if (next.present && given_.memory_full && !is_holder && !request.only_empties &&
+  const bool shrinks = next.type != TESSERA_STRING && next.type == state_.type && !request.has_id &&
+                       next.value.size() < state_.value.size();
+  if (next.present && given_.memory_full && !is_holder && !request.only_empties && !shrinks &&
       (!state_.present || op_of(request) == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
   // A value that has already expired stores nothing but its request id, which would still take a record.
@@ -284,16 +288,32 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   return {};
 }
 
+// Programs of level 4 would take a head for a string, and a hidden key for damage.
+Cause Planner::check_format(const State& next) const {
+  const uint64_t hidden_bytes = given_.key_bytes > kMaxKeyBytes ? kHiddenKeyTailBytes : 0;
+  if (next.type == TESSERA_STRING && hidden_bytes == 0) return {};
+  if (given_.level < kCollectionsLevel && !TESSERA_MUTANT(typed_value_at_level_4))
+    return {TESSERA_INVALID, kNeedsLevel5};
+  if (next.stored_bytes() + sizeof(uint32_t) + hidden_bytes > given_.max_value_bytes)
+    return {TESSERA_INVALID, "the value is too large for a record"};
+  return {};
+}
+
 Cause Planner::change(const Submission& request, State& next) {
-  const auto set = [&next](Buffer owner, Bytes value) {
-    next = {true, next.expires_at_ms, value, std::move(owner)};
+  const tessera_op op = op_of(request);
+  const bool takes_heads = op == TESSERA_PUT || op == TESSERA_DELETE || op == TESSERA_EXPIRE ||
+                           (op == TESSERA_UPDATE && request.is_own);
+  if (state_.type != TESSERA_STRING && !takes_heads) return kNoString;
+  uint8_t type = request.type;
+  const auto set = [&](Buffer owner, Bytes value) {
+    next = {true, next.expires_at_ms, value, std::move(owner), type};
     return Cause{};
   };
   const auto set_copy = [&set](Bytes value) {
     const Buffer copy = copy_of(value);
     return set(copy, copy.bytes());
   };
-  switch (op_of(request)) {
+  switch (op) {
     case TESSERA_PUT:
       return set(request.data, request.value());
     case TESSERA_DELETE:
@@ -323,6 +343,7 @@ Cause Planner::change(const Submission& request, State& next) {
       if (const Cause misuse = check_item(item, given_.max_value_bytes); misuse.status != TESSERA_OK)
         return misuse;
       if (request.keeps_expiry) next.expires_at_ms = item.expires_at_ms;
+      if (request.is_own) type = static_cast<uint8_t>(item.reserved_type);
       return set_copy({item.value.data, item.value.size});
     }
   }
@@ -364,7 +385,8 @@ tessera_item item_of(const KeyContents& contents, tessera_version version, Clust
           .expires_at_ms = contents.expires_at_ms,
           .version = version,
           .earliest_ms = time.earliest_ms,
-          .latest_ms = time.latest_ms};
+          .latest_ms = time.latest_ms,
+          .reserved_type = contents.type};
 }
 
 Cause check_item(const tessera_item& item, uint64_t max_value_bytes) {

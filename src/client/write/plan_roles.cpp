@@ -193,7 +193,7 @@ Cause Planner::commit(const Submission& request) {
   const std::optional<Intent> lock = std::exchange(guard_.intent, std::nullopt);
   if (decides) guard_.decisions.push_back({id, attempt.decided_ms, attempt.decided_keys});
   if (guard_.pending() &&
-      find_room((next ? *next : state_).value.size(), plan_.ids.size() + 1).status != TESSERA_OK) {
+      find_room((next ? *next : state_).stored_bytes(), plan_.ids.size() + 1).status != TESSERA_OK) {
     if (decides) guard_.decisions.pop_back();
     guard_.intent = lock;
     return guard_.decisions.empty() ? kTooLarge : Cause{kCrowded};
@@ -216,7 +216,8 @@ bool Planner::resolve(TransactionId id, bool committed) {
   const Intent intent = *guard_.intent;
   guard_.intent.reset();
   if (committed && intent.changes) {
-    write_for(id, {intent.next.present, intent.next.expires_at_ms, intent.next.value, intent_owner_});
+    write_for(id, {intent.next.present, intent.next.expires_at_ms, intent.next.value, intent_owner_,
+                   intent.next.type});
     guard_.fenced = intent.fenced && !TESSERA_MUTANT(finish_drops_fence);
   }
   changed_ = true;
@@ -251,7 +252,8 @@ void Planner::add_guard() {
   } else {
     // The very largest record has no room for a fence. A new version ends the ticket too.
     plan_.kept_version = {};
-    return;
+    guard_.fenced = false;
+    if (guard_.type == TESSERA_STRING) return;
   }
   plan_.extensions = guard_.encode();
 }

@@ -25,10 +25,12 @@ class Planner {
     bool present = false;
     int64_t expires_at_ms = 0;
     Bytes value;
-    Buffer owner;           // Of the value.
+    Buffer owner;  // Of the value.
+    uint8_t type = TESSERA_STRING;
     bool declined = false;  // By the update function that was to work it out.
 
-    KeyContents contents() const { return {present, expires_at_ms, value}; }
+    KeyContents contents() const { return {present, expires_at_ms, value, type}; }
+    uint64_t stored_bytes() const { return value.size() + (type == TESSERA_STRING ? 0 : kTypesBytes); }
   };
 
   // Of the request that is being applied.
@@ -48,6 +50,7 @@ class Planner {
   }
   int64_t start_of_life(const Submission& request) const;
   Cause evaluate(const Submission& request, State& next);
+  Cause check_format(const State& next) const;
   Cause change(const Submission& request, State& next);
   Cause change_lease(const Submission& request, State& next);
   Cause find_room_for_note() const;

@@ -167,7 +167,7 @@ std::optional<uint64_t> SegmentWalk::claimed_size(Bytes rest) const {
 
 bool SegmentWalk::may_end_past_part() const {
   const Bytes rest = rest_from(next_);
-  return rest.size() < kRecordHeaderBytes + kMaxKeyBytes || claimed_size(rest).value_or(0) > rest.size();
+  return rest.size() < kRecordHeaderBytes + kHiddenKeyBytes || claimed_size(rest).value_or(0) > rest.size();
 }
 
 // A header's check is short, so what follows the record must agree.
@@ -185,7 +185,8 @@ Task<std::string> SegmentWalk::recover(const Segment& segment) {
   Item item = parse(segment, rest_from(next_), next_);
   std::string bytes(rest_from(next_).substr(0, item.checked));
   // Damage may have hit the size, so each reading of the header can ask for more.
-  uint64_t wanted = std::max(claimed_size(rest_from(next_)).value_or(0), kRecordHeaderBytes + kMaxKeyBytes);
+  uint64_t wanted =
+      std::max(claimed_size(rest_from(next_)).value_or(0), kRecordHeaderBytes + kHiddenKeyBytes);
   const auto passes = [&] {
     wanted = std::max(wanted, claimed_size(bytes).value_or(0));
     item = parse(segment, bytes, next_);

@@ -18,7 +18,7 @@ class TagReader {
 
   Task<KeyTags> run(uint64_t& usual_key_bytes) {
     co_await read_starts(usual_key_bytes != 0 ? usual_key_bytes : kLongestUsualKey);
-    co_await read_starts(kMaxKeyBytes);
+    co_await read_starts(kHiddenKeyBytes);
     usual_key_bytes = std::max(usual_key_bytes, longest_usual_);
     // One at a time, because records may be large. Only damage, or a record that has just moved, gets here.
     for (const size_t i : missing_) {

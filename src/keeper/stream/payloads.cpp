@@ -32,9 +32,9 @@ void KeyStates::add(const Record& record, bool overtaken) {
 }
 
 void KeyStates::append(const archiver::Entry& entry) {
-  if (for_backups_ != nullptr && !entry.overtaken) for_backups_->append(entry);
+  if (for_backups_ != nullptr && !entry.overtaken && !is_ring(entry.key)) for_backups_->append(entry);
   if (for_archivers_ == nullptr || !archiving_.keeps(entry.key)) return;
-  entry.extensions.empty() ? for_archivers_->append(entry) : archive_guarded(entry);
+  has_guard(entry.extensions) ? archive_guarded(entry) : for_archivers_->append(entry);
 }
 
 // A restore looks for the intent of each key that a decision lists, so it is told only of archived ones.

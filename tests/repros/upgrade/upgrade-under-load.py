@@ -3,11 +3,12 @@
 """A cluster of 0.4.0 rolls to this release while games play, with a rollback and dead homes on the way.
 
 No request fails or waits over 1 s, and every key, expiry and request id is kept. The games are one program,
-compiled against the old headers, which runs with either release's library. TESSERA_UPGRADE_KEYS sets the
-number of keys.
+compiled against the old headers, which runs with either release's library. An old keeper and an old gateway
+remain as format 5 comes, and do no harm. TESSERA_UPGRADE_KEYS sets the number of keys.
 """
 
 import os
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -100,6 +101,34 @@ class Fleet:
         must(self.cluster, "wait", timeout_s=300)
 
 
+def expect_refusal_to_upgrade(cluster: ByHand, name: str) -> None:
+    install(cluster, NEW)
+    done = cluster.run("upgrade")
+    print(done.stdout.decode(), end="")
+    if done.returncode != 1 or name.encode() not in done.stdout:
+        verdict(False, f"the upgrade does not name {name}: exit {done.returncode}, {done.stderr!r}")
+
+
+def expect_old_programs_to_be_fenced(cluster: ByHand) -> None:
+    """A forgotten keeper and gateway run through the upgrade. The gateway then fails, and changes nothing."""
+    install(cluster, OLD)
+    cluster.spawn(*cluster.command("keeper", name="forgotten"), stderr=subprocess.DEVNULL)
+    store = Resp(cluster.gateway(threads=1, timeout_ms=1000))
+    store("SET", "fenced", "before")
+    expect_refusal_to_upgrade(cluster, "keeper forgotten")
+    must(cluster, "upgrade", force=True)
+    must(cluster, "put", "fenced", "after")
+    replies = [store("GET", "fenced"), store("SET", "fenced", "by the old one"), store("DEL", "item:1")]
+    install(cluster, OLD)
+    commands = ["get", "fenced"], ["tune", "--homes", "2"], ["recover-etcd", "--force"], ["create"]
+    codes = [cluster.run(*words).returncode for words in commands]
+    install(cluster, NEW)
+    if not all(isinstance(reply, harness.Refused) for reply in replies) or not all(codes):
+        verdict(False, f"old programs are not fenced: {replies}, exit codes {codes}")
+    if must(cluster, "get", "fenced") != "after":
+        verdict(False, "an old gateway has written")
+
+
 def upgrade(fleet: Fleet) -> None:
     cluster = fleet.cluster
     fleet.roll_clients(OLD)
@@ -111,8 +140,10 @@ def upgrade(fleet: Fleet) -> None:
         fleet.roll_keeper(cluster.keepers[1], release)
         if release == NEW and not fleet.ended:
             fleet.kill_a_home()
+            expect_refusal_to_upgrade(cluster, "connections to " + cluster.addresses[cluster.servers[0]])
         fleet.roll_clients(release)
     print(must(cluster, "upgrade", check=True))
+    expect_old_programs_to_be_fenced(cluster)
     print(must(cluster, "upgrade"))
     time.sleep(3)
     fleet.kill_a_home()

@@ -1,0 +1,32 @@
+// How Tessera's own programs ask the library for what it keeps from users. A tessera_request cannot grow, so
+// the mark lies in `with_values`. With it:
+//
+// - a request on one key may name a hidden key
+// - an update's or a transaction's function is shown the heads of collections, and may set an item's
+//   `reserved_type`
+// - a put's `delta` is its value's type
+// - a scan with values gives the heads, and its result's `value` has a byte for each entry's type
+#pragma once
+
+#include "format/hidden_key.h"
+
+namespace tessera {
+
+constexpr uint32_t kOwnMark = 0xa115ee00;
+
+constexpr bool is_own(const tessera_request& request) { return (request.with_values & ~1U) == kOwnMark; }
+constexpr bool wants_values(const tessera_request& request) {
+  return request.with_values != 0 && request.with_values != kOwnMark;
+}
+constexpr tessera_request allow_hidden(tessera_request request) {
+  request.with_values = kOwnMark | (wants_values(request) ? 1 : 0);
+  return request;
+}
+
+// A get of a collection fails, so that no user takes its head for a string. The head is its value even so.
+constexpr const char* kHoldsCollection = "the key holds a collection, and not a string";
+constexpr bool is_head(const tessera_result& get) {
+  return get.status == TESSERA_INVALID && get.counter != 0;
+}
+
+}  // namespace tessera
