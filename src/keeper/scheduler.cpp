@@ -228,7 +228,7 @@ Task<bool> Scheduler::poll_or_fold() {
     const Word call = folder_.call();
     answer_call(call);
     if (static_cast<Call>(call.low) == Call::kFreeLatch &&
-        !co_await free_stale_latch(owner_, static_cast<SlotIndex>(call.low >> 8)))
+        !co_await free_stale_latches(owner_, static_cast<SlotIndex>(call.low >> 8)))
       co_return false;
     log_sizer_.observe(folder_.chunk_table(), folder_.taken_in_all(), folder_.paces_writers());
   }

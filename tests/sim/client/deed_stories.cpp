@@ -129,6 +129,32 @@ void a_writer_dies_with_a_latch(Stage& stage) {
   expect(put_uses_deed(stage, cy, "sword", "cy again"), "the latch serves again");
 }
 
+// The index has one part. Nobody calls the keeper about any latch but the first.
+void one_call_frees_every_stale_latch(Stage& stage) {
+  const auto key = [](int number) { return fmt::format("sword{}", number); };
+  constexpr int kSwords = 8;
+  for (int i = 0; i < kSwords; ++i) stage.get(batcher(stage, key(i)), key(i));
+  ClientProcess& ann = batcher(stage, "ann");
+  for (int i = 0; i < kSwords; ++i) stage.start(ann, putting(key(i), "ann"));
+  stage.until_probe("deed used");
+  stage.hold(stage.standby(), ann);
+  stage.world.run_for(20ms);
+  ann.kill();
+  stage.world.run_for(12s);
+  stage.must_reach("stale latch freed");
+  ClientProcess& bo = batcher(stage, "bo");
+  stage.put(bo, key(0), "bo");
+  stage.world.run_for(1s);
+  bool met_a_latch = false;
+  const ProbeWatch watch([&](std::string_view name) { met_a_latch |= name == "stale latch freed"; });
+  for (int i = 1; i < kSwords; ++i) {
+    stage.put(bo, key(i), "bo");
+    expect(put_uses_deed(stage, bo, key(i), "bo again"), "the latch of " + key(i) + " serves again");
+  }
+  stage.world.run_for(1s);
+  expect(!met_a_latch, "no latch was left for another call");
+}
+
 void a_replay_frees_the_number_of_a_deed(Stage& stage) {
   stock_sword(stage);
   stage.until_folded();
@@ -164,6 +190,10 @@ std::vector<Story> deed_stories() {
        a_writer_dies_with_a_latch,
        {.fold_age_ms = 60'000, .slots = 8},
        {"free_latch_keeps_deeds"}},
+      {"OneCallFreesEveryStaleLatch",
+       one_call_frees_every_stale_latch,
+       {.slots = 256, .log_bytes = 32 * kKiB, .log_unit_bytes = 2 * kKiB, .extent_bytes = 16 * kKiB},
+       {}},
       {"AReplayFreesTheNumberOfADeed",
        a_replay_frees_the_number_of_a_deed,
        {.fold_age_ms = 10},
