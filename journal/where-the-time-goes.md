@@ -4,3 +4,59 @@
 One machine cannot say, since its 32 cores fill before one group of the four does, and loopback has no links. [The earlier fleet](the-fleet.md) had 120 servers, and no account of its waits.
 
 The smallest cluster that has that shape is 40 servers, 16 keepers and 72 client machines with 25 game servers each, all with four cores.
+
+## The machines, and how far this is from full size
+
+The run has the brief's servers and game servers, but **144 million keys and not 5 billion,** which would take more memory than all the machines that could be had. Their links also cannot carry 35 million operations a second.
+Servers had eight virtual cores and 13 GiB, and the others four. The cluster was four groups at 8+1, with 80 shards, ten homes in each group, logs of 256 MiB and encryption. Each client machine had a million plain keys and a million [placed](../docs/api.md#placed-keys) ones, of 1,200 bytes.
+The network is a tunnel that runs on the machines' own cores, with a round trip of 2 ms at rest. The hosts took a tenth of the median machine's time, and up to two thirds of the worst's. Each figure is of one run of `ce865931`, without link-time optimisation. No answer was wrong, and no write was lost.
+
+**The limits** are those of the links, since no request touches a disk, and Tessera used under a tenth of the servers' and keepers' cores.
+
+- In `iperf3` the servers sent 1.5 to 4.7 Gbit/s each, and 129 together. The job itself reached 170, so that is the figure used. An operation needs about 860 bytes from them: its record, once for a get and once to the keeper for a put, less the three in ten that a tick merges. So the limit is **24.7 million a second.**
+- For a load, the keepers must send each record with its parity, which is 1,404 bytes. Their links sent 56 Gbit/s together, so 72 million keys need **14 s.**
+
+`benchmarks/many_machines.py` took the samples. "Tessera" is its processes' share of the cores, with their system calls. "Stolen" is what the host withheld, and what is left is the tunnel and the kernel. Waits in queues are mean lengths over rates. Disk waits were under 0.6% everywhere.
+
+## The first table
+
+A rush is a fixed number of operations, offered at the brief's rate by 1,800 new clients, which repeat what is refused. Shares are of the median machine, until 90% had finished.
+
+| phase | limit, s | half, 90%, last, s | servers: Tessera, stolen, idle, % | clients: the same | a server's link, used | a byte waits to leave a server: median, worst, ms | the last three machines |
+|---|---|---|---|---|---|---|---|
+| Load 72 million plain keys, by 1,800 clients | 14 | **44 of 72 machines gave up at 10 s** | 4, 17, 54 | 17, 6, 60 | 11% | 33, 353 | |
+| The same by 288 | 14 | 105, 111, 135 | 4, 12, 65 | 9, 7, 67 | 11% | 15, 88 | 35 to 49% stolen |
+| Placed keys, by 288 | 14 | 48, 52, 67 | 4, 11, 63 | 11, 9, 64 | 19% | 17, 61 | 42 to 45% stolen |
+| A rush of 105 million, placed | 4.3 | 11.8, 14.9, 15.7, and 0.8% were never issued | 6, 9, 65 | 18, 6, 55 | 38% | 30, 488 | 58 to 63% stolen |
+| A rush of 35 million, plain | 1.4 | 13.4, 14.0, 15.6, and **24% failed** | 5, 11, 58 | 37, 7, 32 | 19% | 41, 708 | One was 63% stolen. Most waited out deadlines at a few servers. |
+
+These are steady loads of 12 to 45 s, in which refused requests were dropped. Times are of the median client machine.
+
+| keys | offered, millions | done | writes among them | median, ms | p99 of gets and writes, ms | messages a second | a server sends, Gbit/s | failed or unknown |
+|---|---|---|---|---|---|---|---|---|
+| placed | 5 | 4.8 | 15% | 15 | 207, 340 | 500,000 | 1.2 | 0 |
+| placed, and a home loses power | 15 | 14.1 | 14% | 30 | 289, 860 | 530,000 | 3.0 | 45 |
+| placed | 35 | 22.2 | 7% | 143 | 558, 2,139 | 360,000 | 4.3 | 0 |
+| plain | 2 | **1.2** | 15% | 319 | 1,208, 2,584 | 710,000 | 0.7 | 113 |
+| plain | 35 | 7.1 | 11% | 409 | 10,066, 10,066 | 450,000 | 2.5 | **8.5 million** |
+
+## What it shows
+
+**The machines mostly wait, and what they wait for is messages.** A byte lay in a server's send queue for 13 to 60 ms, and unread in its receive queue for 1 ms or less. Whatever the load, the fleet carried 360,000 to 710,000 messages a second. That ceiling was not measured apart from Tessera.
+So the rate is that ceiling over the messages that an operation takes. Placed keys in full ticks take 0.016, and then the links bind, within a fifth of the limit, although that mix is short of writes. Plain keys in small ticks take 0.58, since each tick visits 40 homes several times.
+
+**The tail is slower machines,** and with plain keys one of them is everybody's. In the overload, 45 of 72 machines first failed on the same server, of which the host took half. Nothing refused requests for that server before they had waited for 10 s.
+
+**"The log is full" was also said of logs that were nearly empty,** at 1.2 million operations a second, and it ended the load of 1,800 clients. The suspect is the race of so many writers for chunks, over round trips of 50 ms and more.
+
+**The crash.** The median machine's p99 went from about 260 ms to 805 for a second, and stayed near 390 while the rebuild ran. Shards paused for 1.2 to 3.0 s, of which 62 to 85% was the log's transfer. The longest request took 10 s.
+After 45 s, 5.5 GiB were still to be rebuilt, at 77 MiB/s. For half a minute `tessera status` took over 4 s.
+
+Two smaller things showed. Keepers gave their shards away eight times for a link that seemed slow, twice in an idle cluster. And indexes were resized 270 times in spite of `create --keys`, one with a pause of 553 ms, since placed keys and the failed load made the shards unequal.
+
+## What follows
+
+1. Admission must count for each shard, and refuse before a slow server's requests reach their deadline. It must also keep making batches larger where messages bind.
+2. Taking a chunk must work for 1,800 writers over slow round trips.
+3. The log's transfer is most of a failover, and the rebuild is slow.
+4. CPU time, which binds on one machine, does not bind here.
