@@ -1,5 +1,7 @@
 #include "admin/cold_start.h"
 
+#include "base/check.h"
+
 namespace tessera {
 
 bool has_lost_everything(const ClusterStatus& status) {
@@ -12,8 +14,10 @@ std::optional<std::string> find_hope(const ClusterStatus& status) {
   for (const ServerStatus& server : status.servers) {
     if (server.silent) return server.address + " is silent, and may only be cut off";
   }
-  if (status.views.size() != status.shards.size()) return "a shard has no keeper";
   for (const View& view : status.views) {
+    // After a power cut the keepers publish the views one by one. A blank one names no copy and no stream.
+    if (view.revision == 0 && !TESSERA_MUTANT(cold_start_judges_a_blank_view))
+      return "no keeper has published shard " + std::to_string(view.shard) + " yet";
     const ShardStatus& shard = status.shards[view.shard];
     if (!shard.index_lost) continue;
     if (shard.has_a_copy) return "a server still has a copy of shard " + std::to_string(view.shard);

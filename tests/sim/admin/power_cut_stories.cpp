@@ -413,13 +413,33 @@ void archive_some(Stage& stage) {
   stage.await("the streams are listed", [&] { return all_streams_are_listed(stage); });
 }
 
-bool may_start_cold(Stage& stage) {
+bool may_start_cold(Stage& stage, const auto& views) {
   std::vector<archiver::Line> lines;
   lines.reserve(stage.archivers.size());
   for (ArchiverProcess& each : stage.archivers)
     lines.push_back(archiver::read_line(each.disk, stage.view().geometry().cluster_id).value());
-  return std::ranges::all_of(std::views::values(stage.views()),
-                             [&](const View& view) { return has_kept_up(view, lines); });
+  return std::ranges::all_of(views, [&](const View& view) { return has_kept_up(view, lines); });
+}
+
+bool may_start_cold(Stage& stage) { return may_start_cold(stage, std::views::values(stage.views())); }
+
+void an_archiver_looks_before_every_view_is_back(Stage& stage) {
+  archive_some(stage);
+  restart_all_but(stage, {});
+  stage.add_keeper();
+  auto far = stage.servers | std::views::filter([&](const ServerProcess& server) {
+               return server.role.group == stage.view().spec.shard_groups[1];
+             });
+  for (const ServerProcess& server : far) stage.hold(stage.keeper(), server);
+  const ClusterStatus early = stage.await_status("one shard's view is back", has_lost_everything);
+  expect(early.views[1].revision == 0, "the other's is not");
+  expect(find_hope(early).has_value(), "the archiver waits, and does not judge the archive by a blank view");
+  for (const ServerProcess& server : far) stage.release(stage.keeper(), server);
+  const ClusterStatus late = stage.await_status("both are back", [](const ClusterStatus& status) {
+    return has_lost_everything(status) && !find_hope(status);
+  });
+  expect(may_start_cold(stage, late.views), "the cut needs no operator");
+  accept_the_loss(stage);
 }
 
 // Returns the number of the loss, once the shard awaits its restore.
@@ -600,6 +620,10 @@ std::vector<Story> power_cut_stories() {
        the_power_may_fail_again_just_after_a_cold_start,
        {},
        {"streams_have_no_bridge"}},
+      {"AnArchiverLooksBeforeEveryViewIsBack",
+       an_archiver_looks_before_every_view_is_back,
+       {.servers = 6, .groups = 2, .shards = 2},
+       {"cold_start_judges_a_blank_view"}},
       {"ThePowerMayFailJustAfterASplit",
        the_power_may_fail_just_after_a_split,
        {.fold_age_ms = 10, .slots = 256, .part_slots = 64, .most_splits = 2}},
