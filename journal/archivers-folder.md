@@ -41,4 +41,21 @@ A mount point that was marked, or in which an earlier release began a copy, pass
 
 The first fix checked the path only when a batch was synced. An independent test wrote ten orders, put older copies in the folders' place, and synced afterwards. A pass with no batch touched no disk, so all ten syncs succeeded, and a power cut took all ten orders.
 Every pass now checks the shard's last file first. That did not close it: a second independent test still lost orders in 3 of 3 runs. A keeper with nothing to send confirms a sync from the archiver's earlier receipt, and asks again only at its next ping, within about 3 s.
-It stays open as `sync-after-a-swap-confirms-the-former-folder`. A fix would cost each such sync a round trip to every archiver. The same swap a moment after the sync would lose the same writes, which no check can prevent.
+The script `sync-after-a-swap-confirms-the-former-folder` showed that. With `--in-place`, which writes the old files over the live ones, new writes were confirmed too, since no inode had changed.
+
+The rule is now that a sync rests on a look at the files which was taken after the sync began. It has three parts, each with a mutant that the story `AnOlderCopyIsWrittenOverAnArchiversFiles` catches.
+
+| part | why |
+|---|---|
+| The keeper counts a pass only once the archiver has answered a message that was sent after it (`Feed::saved_pass`). | An earlier receipt says nothing of the files now. While clients sync, each pass sends a message. Otherwise the four a second are enough. |
+| For each message, the archiver reads the last batch's checksum and last byte back from each file that the stream needs. | Files only grow, so an older copy lacks them. It looks again after a write, because a file that is cut just ahead of it gets a hole and a sound end. |
+| It also reads its last line's checksum. | A copy that is older than the stream leaves the stream's files alone, but its line names the former stream. |
+
+| option for an overwritten file | result |
+|---|---|
+| Compare its size and its time of change. | A flipped bit or a `touch` would stop the archiver, and a hole has the right size. |
+| Refuse until a restart, as for a replaced folder. | A file whose end is damaged would be refused after the restart too, and nothing could replace it. |
+| Write the last line again. | Beside old files, that makes a copy which could be restored into one that cannot. |
+| **End the stream, and forget the line.** | Chosen. The keeper sends a new base, and no shard's sync counts until a new line is drawn. There is no former folder for an operator to look at. |
+
+A sync of a shard with nothing to send now takes a round trip to each archiver. The same swap a moment after a sync still loses its writes until the new base is whole, which no check can prevent.

@@ -77,6 +77,8 @@ Receipt Archiver::take(const Session& session, Bytes message, Time arrived) {
   bytes_saved_ += message.size();
   Receipt receipt = files.receipt();
   if (files.all().empty()) return receipt;
+  if (!check_line(cluster, files.is_overwritten()))
+    complain("its files have been overwritten or damaged, so syncs wait until they are whole again", arrived);
 
   std::unique_lock shared(cluster.mutex);
   cluster.horizon.note(files.all().back().head.source, receipt.last, files.base_number(), progress, arrived);
@@ -123,6 +125,26 @@ void Archiver::make_room(const Session& session) {
     cluster.horizon.note(session.source, {}, 0, {}, {});
   }
   files.remove_last(spare);
+}
+
+// Every receipt rests on the last line. If the disk has lost that or batches of it, no shard's sync counts
+// until all have shown their files again and a new one is drawn. It then returns false.
+bool Archiver::check_line(Cluster& cluster, bool lacks_batches) {
+  const auto stands = [&] {
+    std::unique_lock shared(cluster.mutex);
+    if (cluster.line.shards.empty()) return true;
+    const uint64_t serial = cluster.line.serial;
+    shared.unlock();
+    return !lacks_batches && (cluster.line_files.holds(serial) || TESSERA_MUTANT(archiver_trusts_its_line));
+  };
+  if (stands()) return true;
+  const std::scoped_lock writing(cluster.writing);
+  if (stands()) return true;
+  const uint64_t stored = cluster.line_files.recover().serial;
+  const std::scoped_lock shared(cluster.mutex);
+  cluster.line = {.serial = std::max(cluster.line.serial, stored)};
+  cluster.horizon = {};
+  return false;
 }
 
 void Archiver::draw_line(Cluster& cluster, Time now) {

@@ -70,6 +70,7 @@ class Archiver {
   Receipt take(const Session& session, Bytes message, Time arrived);
   void note_backup(const Session& session);
   static void make_room(const Session& session);
+  static bool check_line(Cluster& cluster, bool lacks_batches);
   static void draw_line(Cluster& cluster, Time now);
   static void forget_old_lines(Cluster& cluster);
   std::vector<Shard*> all_shards();

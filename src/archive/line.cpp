@@ -158,8 +158,17 @@ Line LineFiles::recover() {
 }
 
 void LineFiles::store(const Line& line) {
-  disk_.write(latest_name(cluster_id_, line.serial), 0, line.encode());
+  const std::string bytes = line.encode();
+  disk_.write(latest_name(cluster_id_, line.serial), 0, bytes);
   disk_.sync(latest_name(cluster_id_, line.serial));
+  checksums_[line.serial % 2] = load<uint64_t>(bytes.data());
+}
+
+bool LineFiles::holds(uint64_t serial) {
+  const std::string name = latest_name(cluster_id_, serial);
+  disk_.require_in_place(name);
+  uint64_t stored = 0;
+  return disk_.read(name, 0, mutable_bytes_of(stored)) && stored == checksums_[serial % 2];
 }
 
 void LineFiles::write(const Line& line) {

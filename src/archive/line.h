@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 #include "archive/disk.h"
 #include "archive/messages.h"
@@ -65,6 +66,9 @@ class LineFiles {
   Line recover();
   // Returns once the disk has synced it. Its serial must follow that of the last one.
   void write(const Line& line);
+  // Whether the disk still has the last line that was given that one's file. Any thread may ask, and may get
+  // a false no while a write is under way.
+  bool holds(uint64_t serial);
   void forget_before(uint64_t time_ms);
 
  private:
@@ -72,6 +76,7 @@ class LineFiles {
 
   Disk& disk_;
   uint64_t cluster_id_;
+  std::array<std::atomic<uint64_t>, 2> checksums_{};
   uint64_t past_began_ms_ = 0;  // Of the file to which it adds.
   uint64_t past_bytes_ = 0;
   uint64_t past_last_ms_ = 0;

@@ -1,5 +1,7 @@
 #include "archive/shard_files.h"
 
+#include <ranges>
+
 #include "base/check.h"
 
 namespace tessera::archiver {
@@ -32,7 +34,7 @@ void ShardFiles::rewrite_tail(const File& file) {
 }
 
 Receipt ShardFiles::receipt() const {
-  if (files_.empty()) return {};
+  if (files_.empty() || is_overwritten()) return {};
   const std::span<const File> current = current_files(files_);
   if (current.empty() || &current.back() != &files_.back()) return {.last = files_.back().head.last};
   uint64_t bytes = 0;
@@ -43,12 +45,33 @@ Receipt ShardFiles::receipt() const {
 }
 
 uint64_t ShardFiles::base_number() const {
-  return files_.empty() ? 0 : first_base_of(files_, files_.back().head.last.stream);
+  return is_overwritten() ? 0 : first_base_of(files_, last_stream());
+}
+
+// Files only grow, so a copy that has the last batch has them all.
+void ShardFiles::check_end(const File& file) {
+  const FileHead& head = file.head;
+  if (head.synced_bytes == kFirstBatchAt || TESSERA_MUTANT(archiver_trusts_its_files)) return;
+  const uint64_t last_at = head.synced_bytes - head.last.payload_bytes - sizeof head.last;
+  uint64_t checksum = 0;
+  char byte = 0;
+  if (!disk_.read(file.name, last_at, mutable_bytes_of(checksum)) || checksum != head.last.checksum ||
+      !disk_.read(file.name, head.synced_bytes - 1, {&byte, 1}))
+    overwritten_ = head.last.stream;
+}
+
+void ShardFiles::check_stream() {
+  for (const File& file : std::views::reverse(files_)) {
+    if (file.head.last.stream != last_stream()) break;
+    disk_.require_in_place(file.name);
+    check_end(file);
+    if (file.head.base_bytes != 0 || file.damaged) break;
+  }
 }
 
 void ShardFiles::append(const Source& source, Bytes batches) {
   // A pass with no batch confirms the earlier ones again.
-  if (!files_.empty()) disk_.require_in_place(files_.back().name);
+  check_stream();
   while (!batches.empty()) {
     // Those that go to one file share a sync.
     std::optional<File> next;
@@ -56,6 +79,7 @@ void ShardFiles::append(const Source& source, Bytes batches) {
     for (std::optional<Batch> batch; bytes < batches.size(); bytes += batch->bytes.size()) {
       batch = parse_batch(batches.substr(bytes));
       if (!batch) throw Refusal("a batch has arrived damaged");
+      if (is_overwritten() && batch->header.previous != 0) return;
       if (batch->header.has(BatchHeader::kBeginsBase)) {
         if (next) break;
         begin_file(source, batch->header);
@@ -100,8 +124,11 @@ void ShardFiles::save(File next, Bytes batches) {
     disk_.truncate(file.name, file.head.synced_bytes);
     throw;
   }
-  file = std::move(next);
+  const File before = std::exchange(file, std::move(next));
   save_head(file);
+  // If the file was cut just ahead of the write, it has a hole, which no later look at its end would show.
+  check_end(before);
+  check_end(file);
 }
 
 void ShardFiles::save_head(File& file) {

@@ -12,8 +12,11 @@ class ShardFiles {
   // It asks for a new base once the files have twice the size of the last one, and `slack_bytes` more.
   ShardFiles(Disk& disk, const Source& source, uint64_t slack_bytes);
 
-  // Returns once the disk has synced them.
+  // Returns once the disk has synced them, and has shown that it still has the earlier ones.
   void append(const Source& source, Bytes batches);
+  // Whether the last stream has lost batches, as when an older copy is written over a file. It then takes no
+  // more, and the receipt has the keeper begin a new one.
+  bool is_overwritten() const { return overwritten_ != 0 && overwritten_ == last_stream(); }
   Receipt receipt() const;
   // The number at which the first base of the last stream ended, or 0.
   uint64_t base_number() const;
@@ -32,6 +35,9 @@ class ShardFiles {
   void distrust(uint64_t serial) { distrusted_ = std::max(distrusted_, serial); }
 
  private:
+  uint64_t last_stream() const { return files_.empty() ? 0 : files_.back().head.last.stream; }
+  void check_end(const File& file);
+  void check_stream();
   void rewrite_tail(const File& file);
   void begin_file(const Source& source, const BatchHeader& first);
   void save(File next, Bytes batches);
@@ -41,6 +47,7 @@ class ShardFiles {
   uint64_t slack_bytes_;
   std::vector<File> files_;
   uint64_t distrusted_ = 0;
+  uint64_t overwritten_ = 0;  // A stream.
 };
 
 }  // namespace tessera::archiver

@@ -58,6 +58,10 @@ void Disk::remove(const std::string& file) {
   files_.erase(file);
 }
 
+void Disk::overwrite_with(const Disk& copy) {
+  for (const auto& [name, file] : copy.files_) files_[name] = file;
+}
+
 void Disk::lose_power(Dice& dice) {
   fails_after.reset();
   std::erase_if(files_, [&](const auto& file) { return !file.second.synced && dice.one_in(2); });

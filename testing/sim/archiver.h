@@ -18,6 +18,8 @@ class Disk final : public archiver::Disk {
 
   // Each sector that has changed since its file's last sync is left old or new, and so is each file's size.
   void lose_power(Dice& dice);
+  // As `cp` does, it leaves the files that the copy lacks.
+  void overwrite_with(const Disk& copy);
   uint64_t used() const;
   void flip_a_bit(Dice& dice);
   // Wherever a file has those bytes.

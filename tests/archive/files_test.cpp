@@ -32,6 +32,7 @@ class WatchedDisk final : public Disk {
     return real_.read(file, offset, into);
   }
   void write(const std::string& file, uint64_t offset, Bytes bytes) override {
+    before_write();
     real_.write(file, offset, bytes);
     medium.try_emplace(file);
     unsynced_[file].emplace_back(offset, bytes);
@@ -60,6 +61,7 @@ class WatchedDisk final : public Disk {
 
   std::map<std::string, std::string> medium;
   std::function<void()> before_read = [] {};
+  std::function<void()> before_write = [] {};
 
  private:
   FolderDisk& real_;
@@ -139,6 +141,28 @@ TEST_F(ArchiveFiles, AnEarlierKeepersPassesDoNotHideThatACopyIsBehind) {
   const Holding newer(disk, source.cluster_id, line, UINT64_MAX);
   EXPECT_TRUE(older.is_behind(newer));
   EXPECT_FALSE(newer.is_behind(older));
+}
+
+TEST_F(ArchiveFiles, OfWhichOneIsCutJustAheadOfAWriteConfirmNothingUntilANewStream) {
+  add_base({});
+  const uint64_t old_size = file_size(path());
+  add({{.key = "order", .value = "paid"}});
+  WatchedDisk watched(disk);
+  ShardFiles files(watched, source, 0);
+  watched.before_write = [&, calls = 0]() mutable {
+    if (++calls == 1) resize_file(path(), old_size);
+  };
+  for (int batch = 0; batch < 2; ++batch) {
+    files.append(source, next_batch({{.key = "later", .value = "paid"}}));
+    EXPECT_EQ(files.receipt().last.stream, 0U);
+    EXPECT_EQ(files.base_number(), 0U);
+  }
+  begin_stream();
+  files.append(source, next_batch({}, BatchHeader::kBeginsBase));
+  files.append(source, next_batch({{.key = "order", .value = "paid"}}, BatchHeader::kEndsBase));
+  EXPECT_EQ(files.receipt().has_base, 1);
+  draw_line();
+  EXPECT_EQ(keys(), (Keys{{"order", "paid"}}));
 }
 
 TEST(Horizon, GivesNoPassTheTermOfALaterKeeper) {

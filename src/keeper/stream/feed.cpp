@@ -41,7 +41,8 @@ Feed::Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<v
 // ---- Batches ----
 
 uint64_t Feed::saved_pass() const {
-  return progress_.entangled != 0 && !TESSERA_MUTANT(sync_awaits_no_line) ? receipt_.sure : synced_pass();
+  if (progress_.entangled != 0 && !TESSERA_MUTANT(sync_awaits_no_line)) return receipt_.sure;
+  return TESSERA_MUTANT(idle_pass_asks_nobody) ? synced_pass() : std::min(synced_pass(), answered_after_);
 }
 
 bool Feed::keeps_up(Duration slack) const {
@@ -79,6 +80,10 @@ void Feed::add(std::span<const Payload> payloads) {
 void Feed::vouch_for_pass(uint64_t rewinds, bool awaited) {
   progress_ = {open_pass_.pass, open_pass_.clock,    open_pass_.began,
                rewinds,         progress_.entangled, awaited ? 1U : 0U};
+  ask();
+}
+
+void Feed::ask() {
   has_news_ = true;
   queued_.notify();
 }
@@ -86,13 +91,12 @@ void Feed::vouch_for_pass(uint64_t rewinds, bool awaited) {
 void Feed::set_stride(archiver::Stride stride) {
   stride_ = stride;
   if (stride.step == archiver::Stride::kTaken) queue(Payload(), BatchHeader::kInstant, stride.round);
-  has_news_ = true;
-  queued_.notify();
+  ask();
 }
 
 void Feed::tell_of_backup() {
-  tells_of_backup_ = has_news_ = true;
-  queued_.notify();
+  tells_of_backup_ = true;
+  ask();
 }
 
 void Feed::begin_base() {
@@ -204,6 +208,7 @@ void Feed::send_batches(archiver::Pipe& pipe) {
   progress = batch != queue_.end() ? batch->progress : progress_;
   progress.stride = tells_of_backup_ ? archiver::kBackedUp : stride_;
   has_news_ = false;
+  asked_after_ = passes_.whole;
   pipe.send(parts);
 }
 
@@ -235,6 +240,7 @@ bool Feed::can_go_on_from(const Receipt& receipt) {
 void Feed::take(const Receipt& receipt) {
   receipt_ = receipt;
   receipt_at_ = owner_.env().now();
+  answered_after_ = asked_after_;
   if (flows() && can_go_on_from(receipt) && (scan_ || receipt.has_base != 0)) {
     has_base_ = receipt.last.stream == stream().id && receipt.sure != 0;
     if (receipt.wants_base != 0 && !scan_) begin_base();

@@ -39,7 +39,7 @@ class Feed {
   bool is_sound() const { return connected_ && has_base_; }
   // A whole pass, up to which the archiver has synced every batch.
   uint64_t synced_pass() const { return queue_.empty() ? passes_.whole : queue_.front().after; }
-  // The same, as far as a restore would keep its changes.
+  // The same, as far as a restore would keep its changes, and as the archiver has looked at its files since.
   uint64_t saved_pass() const;
   // For how long the oldest batch has waited.
   Duration delay() const { return queue_.empty() ? 0ns : owner_.env().now() - queue_.front().since; }
@@ -57,6 +57,8 @@ class Feed {
   void add(std::span<const Payload> payloads);
   // Says that the pass was whole, and that no other keeper had the shard when it began.
   void vouch_for_pass(uint64_t rewinds, bool awaited);
+  // Has the archiver look at its files, though there may be nothing to send.
+  void ask();
   // From now on a restore may have to leave out the stream's last changes.
   void entangle() { progress_.entangled = 1; }
   bool is_entangled() const { return progress_.entangled != 0; }
@@ -110,6 +112,9 @@ class Feed {
   bool has_had_a_gap_ = false;
   bool has_news_ = false;
   bool tells_of_backup_ = false;
+  uint64_t asked_after_ =
+      0;  // The last whole pass before the last message, and before the last answered one.
+  uint64_t answered_after_ = 0;
   archiver::Receipt receipt_;
   Time receipt_at_;
   Time rung_at_ = Time::min();

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A sync counts only if the archiver's next start would find it, also if the write came before the swap.
 
 An operator copies the archivers' folders while they run. An order is saved. The copies are renamed into
