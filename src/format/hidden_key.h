@@ -22,7 +22,7 @@ struct HiddenKeyTail {
   Word id;
   uint32_t number = 0;
   uint16_t name_bytes = 0;
-  Hidden kind{};
+  Hidden kind = Hidden::kPage;
   uint8_t zero = 0;
 };
 

@@ -26,7 +26,7 @@ constexpr tessera_request allow_hidden(tessera_request request) {
 // A get of a collection fails, so that no user takes its head for a string. The head is its value even so.
 constexpr const char* kHoldsCollection = "the key holds a collection, and not a string";
 constexpr bool is_head(const tessera_result& get) {
-  return get.status == TESSERA_INVALID && get.counter != 0;
+  return get.status == TESSERA_INVALID && get.counter != 0 && get.value.size != 0;
 }
 
 }  // namespace tessera

@@ -1,6 +1,6 @@
 #include "gateway/connection.h"
 
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {

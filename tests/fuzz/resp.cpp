@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "gateway/command/command.h"
 #include "gateway/parse_all.h"
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 using namespace tessera;  // NOLINT(google-build-using-namespace)
 

@@ -143,7 +143,7 @@ TEST_F(Commands, ARefusedEditChangesNothing) {
   redis("SET k 9223372036854775807");
   for (const std::string edit :
        {"INCR k", "DECRBY k -9223372036854775808", "INCRBYFLOAT k inf", "SETRANGE k 4194304 x",
-        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "LPUSH k x"}) {
+        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "XADD k * f v"}) {
     EXPECT_THAT(redis(edit), is_error("ERR")) << edit;
   }
   EXPECT_EQ(redis("GETRANGE k -3 99"), bulk("807"));

@@ -12,7 +12,8 @@ namespace {
 enum class Repeat : uint8_t { kConfirmed, kRefused };
 using enum Repeat;
 
-// The keys $a and $b hold 5, and $a has an expiry. The keys $x and $y are absent.
+// The keys $a and $b hold 5, and $a has an expiry. The keys $x and $y are absent. The hash $h, the set $s,
+// the sorted set $z and the list $l have the names 1 and 2.
 struct Example {
   std::vector<std::string> lines;
   std::string changed_keys;  // Their letters.
@@ -82,6 +83,48 @@ std::vector<Example> examples() {
       {{"MULTI", "GET $b", "DECR $a", "INCR $x", "EXEC"}, "ax", kRefused},
       {{"MULTI", "GET $b", "DECR $a", "INCR $x", "ONCE id EXEC"}, "ax"},
       {{"WATCH $a $y", "MULTI", "SET $b 1", "SET $x 1", "EXEC"}, "bx", kRefused},
+      {{"HSET $h 3 v"}, "h", kRefused},
+      {{"HMSET $h 3 v"}, "h", kRefused},
+      {{"HSETNX $h 3 v"}, "h", kRefused},
+      {{"HINCRBY $h 1 1"}, "h", kRefused},
+      {{"HINCRBYFLOAT $h 1 0.5"}, "h", kRefused},
+      {{"HDEL $h 1"}, "h", kRefused},
+      {{"SADD $s 3"}, "s", kRefused},
+      {{"SREM $s 1"}, "s", kRefused},
+      {{"SPOP $s 2"}, "s", kRefused},
+      {{"SMOVE $s $x 1"}, "sx", kRefused},
+      {{"SUNIONSTORE $x $s $y"}, "x", kRefused},
+      {{"SINTERSTORE $a $s $s"}, "a", kRefused},
+      {{"SDIFFSTORE $x $s $y"}, "x", kRefused},
+      {{"ZADD $z 3 3"}, "z", kRefused},
+      {{"ZINCRBY $z 1 1"}, "z", kRefused},
+      {{"ZREM $z 1"}, "z", kRefused},
+      {{"ZREMRANGEBYRANK $z 0 0"}, "z", kRefused},
+      {{"ZREMRANGEBYSCORE $z 0 1"}, "z", kRefused},
+      {{"ZREMRANGEBYLEX $z - +"}, "z", kRefused},
+      {{"ZPOPMIN $z"}, "z", kRefused},
+      {{"ZPOPMAX $z"}, "z", kRefused},
+      {{"ZMPOP 1 $z MIN"}, "z", kRefused},
+      {{"ZRANGESTORE $x $z 0 0"}, "x", kRefused},
+      {{"ZUNIONSTORE $x 2 $z $s"}, "x", kRefused},
+      {{"ZINTERSTORE $x 2 $z $s"}, "x", kRefused},
+      {{"ZDIFFSTORE $x 2 $z $y"}, "x", kRefused},
+      {{"LPUSH $l 3"}, "l", kRefused},
+      {{"RPUSH $x 3"}, "x", kRefused},
+      {{"LPUSHX $l 3"}, "l", kRefused},
+      {{"RPUSHX $l 3"}, "l", kRefused},
+      {{"LPOP $l"}, "l", kRefused},
+      {{"RPOP $l 2"}, "l", kRefused},
+      {{"LMPOP 1 $l LEFT"}, "l", kRefused},
+      {{"LMOVE $l $x LEFT LEFT"}, "lx", kRefused},
+      {{"RPOPLPUSH $l $l"}, "l", kRefused},
+      {{"LSET $l 0 3"}, "l", kRefused},
+      {{"LTRIM $l 0 0"}, "l", kRefused},
+      {{"LREM $l 0 1"}, "l", kRefused},
+      {{"LINSERT $l AFTER 1 3"}, "l", kRefused},
+      {{"RENAME $h $a"}, "ha", kRefused},
+      {{"ONCE id RPUSH $l 3"}, "l"},
+      {{"ONCE id LMOVE $l $x LEFT LEFT"}, "lx"},
       {{"FLUSHALL"}, "ab"},
       {{"FLUSHDB"}, "ab"},
 
@@ -93,6 +136,15 @@ std::vector<Example> examples() {
       {{"WATCH $x", "UNWATCH"}},
       {{"MULTI", "SET $a 1", "DISCARD"}},
       {{"GET $a", "STRLEN $a", "GETRANGE $a 0 1", "SUBSTR $a 0 1", "TYPE $a", "MGET $a $b", "EXISTS $a $b"}},
+      {{"HGET $h 1", "HMGET $h 1 3", "HEXISTS $h 1", "HSTRLEN $h 1", "HLEN $h", "HKEYS $h", "HVALS $h",
+        "HGETALL $h", "HRANDFIELD $h", "HSCAN $h 0"}},
+      {{"SISMEMBER $s 1", "SMISMEMBER $s 1", "SCARD $s", "SMEMBERS $s", "SRANDMEMBER $s", "SSCAN $s 0",
+        "SUNION $s $x", "SINTER $s $x", "SDIFF $s $x", "SINTERCARD 2 $s $x"}},
+      {{"ZCARD $z", "ZSCORE $z 1", "ZMSCORE $z 1", "ZRANK $z 1", "ZREVRANK $z 1", "ZCOUNT $z 0 1",
+        "ZLEXCOUNT $z - +", "ZRANGE $z 0 1", "ZREVRANGE $z 0 1", "ZRANGEBYSCORE $z 0 1",
+        "ZREVRANGEBYSCORE $z 1 0", "ZRANGEBYLEX $z - +", "ZREVRANGEBYLEX $z + -", "ZRANDMEMBER $z",
+        "ZSCAN $z 0", "ZUNION 2 $z $s", "ZINTER 2 $z $s", "ZDIFF 2 $z $s", "ZINTERCARD 2 $z $s"}},
+      {{"LLEN $l", "LINDEX $l 0", "LRANGE $l 0 1", "LPOS $l 1"}},
       {{"TTL $a", "PTTL $a", "EXPIRETIME $a", "PEXPIRETIME $a"}},
       {{"SCAN 0", "KEYS *", "DBSIZE", "WAITAOF 1 0 0"}},
       {{"AUTH default any", "HELLO", "RESET", "PING", "ECHO a", "TIME", "SELECT 0", "CLIENT ID"}},
@@ -101,6 +153,19 @@ std::vector<Example> examples() {
   };
 }
 
+struct Collection {
+  char letter;
+  const char* type;
+  const char* filling;
+  const char* reading;
+  const char* options = "";
+};
+constexpr std::array<Collection, 4> kCollections{
+    {{'h', "+hash", "HSET item:h 1 1 2 2", "HGETALL "},
+     {'s', "+set", "SADD item:s 1 2", "SMEMBERS "},
+     {'z', "+zset", "ZADD item:z 1 1 2 2", "ZRANGE ", " 0 -1 WITHSCORES"},
+     {'l', "+list", "RPUSH item:l 1 2", "LRANGE ", " 0 -1"}}};
+
 // An example on a gateway and a store of its own.
 class Trial {
  public:
@@ -108,6 +173,9 @@ class Trial {
     for (const char* script : {kRaising, kReading}) other.call({"SCRIPT", "LOAD", script});
     EXPECT_EQ(other("SET item:a 5 EX 1000"), kOk);
     EXPECT_EQ(other("SET item:b 5"), kOk);
+    for (const Collection& each : kCollections) {
+      if (uses(each.letter)) EXPECT_EQ(other(each.filling), integer(2));
+    }
   }
 
   static std::string key(char letter) { return std::string("item:") + letter; }
@@ -128,12 +196,19 @@ class Trial {
   }
 
   std::string state_of(char letter) {
-    const std::string value = other("GET " + key(letter));
+    std::string value = other("GET " + key(letter));
+    const std::string type = value.starts_with("-WRONGTYPE") ? other("TYPE " + key(letter)) : "";
+    for (const Collection& each : kCollections) {
+      if (type.starts_with(each.type)) value = other(each.reading + key(letter) + each.options);
+    }
     return value + (other("TTL " + key(letter)).starts_with(":-") ? "" : "expires");
   }
   std::map<char, std::string> states() {
     std::map<char, std::string> all;
     for (const char letter : {'a', 'b', 'x', 'y'}) all[letter] = state_of(letter);
+    for (const Collection& each : kCollections) {
+      if (uses(each.letter)) all[each.letter] = state_of(each.letter);
+    }
     return all;
   }
 
@@ -149,6 +224,12 @@ class Trial {
   RawClient beside_other = gateway.connect();
 
  private:
+  bool uses(char letter) const {
+    return std::ranges::any_of(example_.lines, [&](const std::string& line) {
+      return line.find(std::string{'$', letter}) != std::string::npos;
+    });
+  }
+
   const Example& example_;
 };
 

@@ -2,7 +2,7 @@
 
 #include "gateway/parse_all.h"
 #include "gateway/raw_client.h"
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {

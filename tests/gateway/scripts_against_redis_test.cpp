@@ -1,5 +1,6 @@
 // Scripts give what they give on a real Redis, and do the interpreter's memory no harm.
 #include "gateway/in_process.h"
+#include "gateway/real_redis.h"
 #include "gateway/script_maker.h"
 
 namespace tessera::gateway {
@@ -7,25 +8,14 @@ namespace {
 
 class ScriptsAgainstRedis : public testing::Test {
  protected:
-  // The test has a network of its own.
-  static constexpr uint16_t kPort = 7379;
-
-  RawClient connect_to_redis() const {
-    if (!support::eventually([&] { return server.out().find("Ready to accept") != std::string::npos; }))
-      throw std::runtime_error("redis-server did not start: " + server.out());
-    return RawClient(kPort);
-  }
-
   void compare(const std::string& source) {
     const std::vector<std::string> words = {"EVAL", source, "1", "key", "21", "word"};
     EXPECT_EQ(ours.call(words), theirs.call(words)) << source;
     EXPECT_EQ(ours("GET key"), theirs("GET key")) << source;
   }
 
-  support::TempDir folder;
-  support::Process server{{"redis-server", "--bind", "127.0.0.1", "--port", std::to_string(kPort), "--save",
-                           "", "--dir", folder.path()}};
-  RawClient theirs = connect_to_redis();
+  RealRedis redis;
+  RawClient theirs = redis.connect();
   InProcess gateway{{.timeout_ms = 60'000}};
   RawClient ours = gateway.connect();
 };

@@ -234,7 +234,7 @@ TEST_F(Scripts, NoneCatchesALimitOrWhatOnlyTheGatewayRefuses) {
         "loadstring(string.rep(string.rep('f = function(a) end ', 1e3), 250))",
         "redis.pcall('set', 'a', string.rep('x', 5e6))",
         "redis.pcall('setrange', 'a', 5e6, 'x')",
-        "redis.pcall('hset', 'a', 'b', 1)",
+        "redis.pcall('xadd', 'a', '*', 'b', 1)",
         "redis.pcall('keys', '*')",
         "struct.pack('b', 1)",
         "rawget(_G, 'struct').size('b')",

@@ -49,6 +49,7 @@ struct Stored {
   std::string value;
   int64_t expires_at_ms = 0;
   uint64_t version = 0;
+  uint32_t type = TESSERA_STRING;
 
   bool operator==(const Stored&) const = default;
 };
@@ -115,9 +116,10 @@ struct Data {
 
   bool is_released() const { return released || keys.contains("release"); }
 
-  void write(const std::string& key, std::string value, int64_t expires_at_ms) {
+  void write(const std::string& key, std::string value, int64_t expires_at_ms,
+             uint32_t type = TESSERA_STRING) {
     marks.erase(key);
-    keys[key] = {std::move(value), expires_at_ms, ++versions};
+    keys[key] = {std::move(value), expires_at_ms, ++versions, type};
   }
 
   std::optional<Stored> stored(const std::string& key) const {
@@ -129,7 +131,7 @@ struct Data {
   std::optional<Stored> exchange(const std::string& key, std::optional<Stored> next) {
     std::optional<Stored> before = stored(key);
     keys.erase(key);
-    if (next) write(key, std::move(next->value), next->expires_at_ms);
+    if (next) write(key, std::move(next->value), next->expires_at_ms, next->type);
     return before;
   }
 
@@ -176,8 +178,9 @@ struct Data {
 
   void scan(Pending& pending) {
     for (const auto& [key, stored] : keys) {
-      if (key.starts_with(pending.key))
-        pending.entries.push_back({.key = c_bytes(pending.scanned.emplace_back(key))});
+      if (!key.starts_with(pending.key)) continue;
+      pending.entries.push_back({.key = c_bytes(pending.scanned.emplace_back(key))});
+      pending.value += static_cast<char>(stored.type);
     }
   }
 
@@ -206,8 +209,10 @@ struct Data {
     if (spent_ids.contains(id)) return TESSERA_OK;
     for (size_t i = 0; i < names.size(); ++i) {
       items[i] = {.version = marks.contains(names[i]) ? mark(names[i]) : tessera_version{}};
-      if (const auto found = keys.find(names[i]); found != keys.end())
-        items[i] = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+      const auto found = keys.find(names[i]);
+      if (found == keys.end()) continue;
+      items[i] = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+      items[i].reserved_type = found->second.type;
     }
     const tessera_action action = call();
     if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.insert(id);
@@ -219,7 +224,8 @@ struct Data {
     for (const tessera_item& item : items) values.emplace_back(view_of(item.value));
     for (size_t i = 0; i < names.size(); ++i) {
       if (items[i].action == TESSERA_REMOVE) keys.erase(names[i]);
-      if (items[i].action == TESSERA_WRITE) write(names[i], std::move(values[i]), items[i].expires_at_ms);
+      if (items[i].action == TESSERA_WRITE)
+        write(names[i], std::move(values[i]), items[i].expires_at_ms, items[i].reserved_type);
     }
     return TESSERA_OK;
   }
@@ -295,6 +301,7 @@ struct Data {
       result.cursor = pending.request.cursor == 0 && keys.contains("growing") ? 1 : 0;
       result.entries = pending.entries.data();
       result.entry_count = pending.entries.size();
+      result.value = c_bytes(pending.value);
     } else if (const auto found = keys.find(pending.key); found == keys.end()) {
       result.status = TESSERA_ABSENT;
       if (if_changed && versions % 2 == 0 && !marks.contains(pending.key)) result.version = {0, versions + 1};
@@ -308,6 +315,8 @@ struct Data {
       result.value = c_bytes(pending.value = found->second.value);
       result.expires_at_ms = found->second.expires_at_ms;
       result.version = {1, found->second.version};
+      result.counter = found->second.type;
+      if (result.counter != TESSERA_STRING) result.status = TESSERA_INVALID;
     }
     if (!pending.id.empty() && result.status == TESSERA_OK) spent_ids.emplace(pending.key, pending.id);
     if (pending.touches("doubt:") && writes(pending) && result.status == TESSERA_OK)

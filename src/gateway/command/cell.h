@@ -19,7 +19,10 @@ class Cell {
   tessera_action store(tessera_item& item) const;
 
   bool present() const { return present_; }
-  Bytes value() const { return value_; }
+  uint32_t type() const { return type_; }
+  // Throws a Refusal if the key holds a collection.
+  Bytes value() const;
+  Bytes stored() const { return value_; }                   // The string, or the collection's head.
   int64_t expires_at_ms() const { return expires_at_ms_; }  // 0 is never.
   int64_t now_ms() const { return now_ms_; }
   // The memory that the cell has allocated.
@@ -27,11 +30,11 @@ class Cell {
 
   // These keep the expiry.
   void point_at(Bytes value);
-  void assign(std::string value);
+  void assign(std::string value, uint32_t type = TESSERA_STRING);
   // Copies what the cell was given to point at, which need then last no longer.
   void own_value();
 
-  // Takes the value and the expiry of a key that is present.
+  // Takes the type, the value and the expiry of a key that is present.
   void copy_from(const Cell& source);
 
   // A time that had surely passed when the store was asked hides the key from later commands. But only the
@@ -48,10 +51,11 @@ class Cell {
   bool was_set_ = false;
   bool changed_ = false;
   bool borrowed_ = false;
+  uint32_t type_ = TESSERA_STRING;
   Bytes value_;
   int64_t expires_at_ms_ = 0;
   int64_t earliest_ms_ = 0;
-  std::optional<tessera_item> lapsed_;  // The value and the expiry of a key that is hidden.
+  std::optional<tessera_item> lapsed_;  // The type, the value and the expiry of a key that is hidden.
   int64_t now_ms_ = 0;
   std::shared_ptr<const std::string> owned_;  // A copy of the cell points at the same bytes.
 };

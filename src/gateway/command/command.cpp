@@ -3,7 +3,7 @@
 #include <array>
 #include <unordered_map>
 
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 
@@ -16,6 +16,11 @@ KeyList Command::find_keys(Args args) const {
   const size_t read_only = has(kWrites) ? 0 : SIZE_MAX;
   if (is_script()) return {keys_of_script(args), 1, read_only};
   if (!on_keys()) return {};
+  if (shared != nullptr) {
+    const auto [first, count, has_target] = shared->find_keys(args);
+    const Args keys = args.from(first, count);
+    return has_target ? KeyList(keys, args[0]) : KeyList(keys, 1, read_only);
+  }
   if (join == Join::kOk || (!on_each_key() && layout == Layout::kPairs)) {
     if (args.size() % 2 != 0) throw wrong_arity(name);
     return {args, 2, read_only};
@@ -35,8 +40,9 @@ Args keys_of_script(Args args) {
 const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
-    for (const auto family : {string_commands(), move_commands(), expiry_commands(), keyspace_commands(),
-                              multi_commands(), script_commands(), once_commands(), handshake_commands()}) {
+    for (const auto family :
+         {string_commands(), collection_commands(), move_commands(), expiry_commands(), keyspace_commands(),
+          multi_commands(), script_commands(), once_commands(), handshake_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;
@@ -77,23 +83,14 @@ void check_key_count(const KeyList& keys) {
   if (keys.size() > TESSERA_MAX_TRANSACTION_KEYS) throw Lack(kTooManyKeys);
 }
 
-Refusal wrong_arity(Bytes name) {
-  return Refusal{"ERR wrong number of arguments for '" + std::string(name) + "' command"};
-}
-
 Refusal unknown_subcommand(Bytes command, Args args) {
   return Refusal{"ERR unknown subcommand or wrong number of arguments for '" + std::string(command) + "|" +
                  excerpt(args[0]) + "'"};
 }
 
-int64_t integer_argument(Bytes word) {
-  const std::optional<int64_t> value = parse_integer(word);
-  if (!value) throw Refusal("ERR value is not an integer or out of range");
-  return *value;
-}
-
 void apply(const Command& command, Args args, Cell& cell, Reply& reply) {
   try {
+    if (command.shared != nullptr) return run_on_collections(*command.shared, args, std::array{&cell}, reply);
     std::get<OnCell>(command.run)(args, cell, reply);
   } catch (const Refusal& refusal) {
     reply.error(refusal.what());
@@ -112,6 +109,12 @@ void apply_whole(const Call& call, Cells& cells, Session& session, Reply& reply)
 // A command that joins its replies refuses none of its keys.
 void run_whole(const Call& call, Cells& cells, Session& session, Reply& reply) {
   const auto& [command, args] = call;
+  if (command->shared != nullptr) {
+    const KeyList keys = command->keys_in(args);
+    boost::container::small_vector<Cell*, 2> named;
+    for (size_t i = 0; i < keys.size(); ++i) named.push_back(&cells[keys[i]]);
+    return run_on_collections(*command->shared, args, {named.data(), named.size()}, reply);
+  }
   if (const Script* run = std::get_if<Script>(&command->run)) return (*run)(args, cells, session, reply);
   if (const OnCells* run = std::get_if<OnCells>(&command->run)) return (*run)(args, cells, reply);
   if (const Local* run = std::get_if<Local>(&command->run)) return (*run)(args, session, reply);

@@ -5,10 +5,11 @@
 #include <variant>
 
 #include "base/task.h"
+#include "collection/command.h"
 #include "gateway/command/cells.h"
 #include "gateway/command/refusal.h"
-#include "gateway/resp/args.h"
 #include "gateway/resp/reply.h"
+#include "words/args.h"
 
 namespace tessera::gateway {
 
@@ -48,10 +49,12 @@ class KeyList {
         stride_(stride),
         size_(stride == 1 ? words.size() : words.size() / 2),
         first_written_(std::min(read_only, size_)) {}
+  KeyList(Args sources, Bytes target)
+      : words_(sources), size_(sources.size() + 1), first_written_(sources.size()), target_(target) {}
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  Bytes operator[](size_t index) const { return words_[index * stride_]; }
+  Bytes operator[](size_t index) const { return index < words_.size() ? words_[index * stride_] : target_; }
   size_t first_written() const { return first_written_; }
 
  private:
@@ -59,6 +62,7 @@ class KeyList {
   size_t stride_ = 1;  // 1 or 2.
   size_t size_ = 0;
   size_t first_written_ = 0;
+  Bytes target_;
 };
 
 struct Command {
@@ -88,8 +92,14 @@ struct Command {
   // Whether these arguments make it a claim, at that time, although it lacks kClaims.
   bool (*claims_with)(Args args, int64_t now_ms) = nullptr;
   Layout layout = Layout::kFirstTwo;  // Only of an OnCells.
+  // The library's command that does its work. `run` is then null, and says only whether it has one key.
+  const collection::Command* shared = nullptr;
 
   bool has(Flags flag) const { return (flags & flag) != 0; }
+  bool accumulates(Args args) const {
+    return has(kAccumulates) ||
+           (shared != nullptr && shared->accumulates_with != nullptr && shared->accumulates_with(args));
+  }
   bool takes(size_t words) const {
     return arity < 0 ? std::cmp_greater_equal(words, -arity) : std::cmp_equal(words, arity);
   }
@@ -132,6 +142,7 @@ constexpr Command accumulates(Bytes name, int arity, OnCell run) {
 }
 
 std::span<const Command> string_commands();
+std::span<const Command> collection_commands();
 std::span<const Command> move_commands();
 std::span<const Command> expiry_commands();
 std::span<const Command> keyspace_commands();
@@ -164,10 +175,11 @@ const Command& resolve(const Envelope& envelope, bool in_multi);
 void check_key(Bytes key);
 // For a command that cannot go key by key.
 void check_key_count(const KeyList& keys);
-Refusal wrong_arity(Bytes name);
 Refusal unknown_subcommand(Bytes command, Args args);
-int64_t integer_argument(Bytes word);
 
+// The cells are those of the command's KeyList.
+void run_on_collections(const collection::Command& command, Args args, std::span<Cell* const> cells,
+                        Reply& reply);
 // Runs a command on one of its keys, and replies with its refusal if it throws one.
 void apply(const Command& command, Args args, Cell& cell, Reply& reply);
 // The same for the whole of a command that MULTI may hold.

@@ -5,7 +5,7 @@
 #include <array>
 
 #include "gateway/command/command.h"
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {

@@ -7,8 +7,8 @@
 #include <array>
 
 #include "gateway/command/command.h"
-#include "gateway/resp/text.h"
 #include "gateway/session.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {
@@ -155,9 +155,10 @@ void describe(const Command* command, Reply& reply) {
   reply.array(on_keys ? 1 : 0);
   if (on_keys) reply.status(command->has(Command::kWrites) ? "write" : "readonly");
   // The first key's position, the last's, and the step.
-  const int first = on_keys ? 1 : 0;
+  const bool finds_keys = command->shared != nullptr && command->shared->find_keys != nullptr;
+  const int first = on_keys && !finds_keys ? 1 : 0;
   reply.integer(first);
-  const bool relates = on_keys && !command->on_each_key();
+  const bool relates = first != 0 && !command->on_each_key();
   const bool has_pairs = command->join == Join::kOk || (relates && command->layout == Layout::kPairs);
   reply.integer(command->join != Join::kNone || has_pairs ? -1 : relates ? 2 : first);
   reply.integer(has_pairs ? 2 : first);

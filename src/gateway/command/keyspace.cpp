@@ -7,8 +7,8 @@
 #include <unordered_set>
 
 #include "client/read/scan.h"
-#include "gateway/resp/text.h"
 #include "gateway/session.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {
@@ -17,13 +17,7 @@ namespace {
 constexpr uint32_t kLeastPageKeys = 256;
 constexpr uint32_t kMaxPageKeys = 4096;
 constexpr uint32_t kWalkedPageKeys = 1024;
-constexpr size_t kMaxPatternBytes = 1024;
 constexpr size_t kBytesPerListedKey = 64;  // In a hash set.
-
-std::string pattern_argument(Bytes word) {
-  if (word.size() > kMaxPatternBytes) throw Refusal("ERR a pattern may have at most 1024 bytes");
-  return std::string(word);
-}
 
 std::span<const tessera_entry> entries(const tessera_result& page) {
   return {page.entries, page.entry_count};
@@ -36,7 +30,7 @@ class Matches {
       : session_(session), charge_(session.memory), listed_charge_(session.memory) {}
 
   // Returns false if they have become too many.
-  bool add(const tessera_result& page, Bytes pattern) {
+  bool add(const tessera_result& page, Bytes pattern, std::optional<uint8_t> type = {}) {
     if (std::exchange(shard_, page.counter) != page.counter) std::exchange(listed_, {});
     Charge charge(session_.memory);
     std::string& text = pages_.emplace_back();
@@ -44,6 +38,7 @@ class Matches {
     std::unordered_map<Bytes, size_t> ends;  // Where each new key ends in the text.
     for (const tessera_entry& entry : entries(page)) {
       const Bytes key = view_of(entry.key);
+      if (type && view_of(page.value).at(&entry - page.entries) != static_cast<char>(*type)) continue;
       if (!glob_matches(pattern, key) || listed_.contains(key) || ends.contains(key)) continue;
       reply.bulk(key);
       ends.emplace(key, text.size() - 2);
@@ -118,27 +113,30 @@ struct ScanOptions {
   uint64_t cursor = 0;
   uint32_t count = kLeastPageKeys;
   std::string pattern = "*";
-  bool wants_strings = true;
+  std::optional<uint8_t> type;
 };
 
 Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
-  const tessera_result page = co_await session.channel.ask(
-      Request::scan(glob_prefix(options.pattern), options.cursor).count(options.count));
+  // Types lie behind the values.
+  const tessera_result page =
+      co_await session.channel.ask(allow_hidden(Request::scan(glob_prefix(options.pattern), options.cursor)
+                                                    .count(options.count)
+                                                    .with_values(options.type.has_value())));
   if (failed(page.status)) {
     reply.error(error_for(page));
     co_return;
   }
   Matches matches(session);
-  if (options.wants_strings) matches.add(page, options.pattern);
+  matches.add(page, options.pattern, options.type);
   std::string start = "*2\r\n";
   Reply(start, Protocol::kResp2).bulk(std::to_string(page.cursor));
   matches.send(reply, std::move(start));
 }
 
-bool is_string_type(Bytes name) {
-  if (is(name, "string")) return true;
-  for (const Bytes other : {"list", "set", "zset", "hash", "stream"}) {
-    if (is(name, other)) return false;
+uint8_t type_argument(Bytes name) {
+  if (is(name, "stream")) return UINT8_MAX;
+  for (uint8_t type = TESSERA_STRING; type <= TESSERA_LIST; ++type) {
+    if (is(name, collection::name_of_type(type))) return type;
   }
   throw Refusal("ERR unknown type name '" + excerpt(name) + "'");
 }
@@ -155,7 +153,7 @@ Task<> scan(Args args, Session& session, Reply& reply) {
     } else if (is(args[i], "count") && integer_argument(args[i + 1]) > 0) {
       options.count = std::clamp<int64_t>(integer_argument(args[i + 1]), kLeastPageKeys, kMaxPageKeys);
     } else if (is(args[i], "type")) {
-      options.wants_strings = is_string_type(args[i + 1]);
+      options.type = type_argument(args[i + 1]);
     } else {
       throw Refusal(kSyntaxError);
     }
@@ -171,7 +169,7 @@ Task<> list_keys(std::string pattern, Session& session, Reply& reply) {
 }
 
 Task<> keys(Args args, Session& session, Reply& reply) {
-  return list_keys(pattern_argument(args[0]), session, reply);
+  return list_keys(std::string(pattern_argument(args[0])), session, reply);
 }
 
 Task<> dbsize(Args /*args*/, Session& session, Reply& reply) {

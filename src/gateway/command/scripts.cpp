@@ -1,8 +1,8 @@
 // EVAL, EVALSHA and SCRIPT.
 #include <array>
 
-#include "gateway/resp/text.h"
 #include "gateway/session.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "gateway/command/command.h"
 #include "gateway/command/expiry.h"
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {
@@ -95,6 +95,10 @@ void get(Args /*args*/, Cell& cell, Reply& reply) {
   } else {
     reply.null();
   }
+}
+
+void get_any(Args args, Cell& cell, Reply& reply) {
+  cell.type() == TESSERA_STRING ? get(args, cell, reply) : reply.null();
 }
 
 template <ParseAssignment Parse>
@@ -202,7 +206,9 @@ void delex(Args args, Cell& cell, Reply& reply) {
 }
 
 void exists(Args /*args*/, Cell& cell, Reply& reply) { reply.integer(cell.present() ? 1 : 0); }
-void type(Args /*args*/, Cell& cell, Reply& reply) { reply.status(cell.present() ? "string" : "none"); }
+void type(Args /*args*/, Cell& cell, Reply& reply) {
+  reply.status(cell.present() ? collection::name_of_type(cell.type()) : "none");
+}
 
 void length(Args /*args*/, Cell& cell, Reply& reply) {
   reply.integer(static_cast<int64_t>(cell.value().size()));
@@ -262,7 +268,7 @@ void decrby(Args args, Cell& cell, Reply& reply) {
 void incrbyfloat(Args args, Cell& cell, Reply& reply) {
   const std::optional<long double> current = cell.present() ? parse_float(cell.value()) : 0;
   const std::optional<long double> delta = parse_float(args[1]);
-  if (!current || !delta) throw Refusal("ERR value is not a valid float");
+  if (!current || !delta) throw Refusal(kNoFloat);
   const long double sum = *current + *delta;
   if (!std::isfinite(sum)) throw Refusal("ERR increment would produce NaN or Infinity");
   cell.assign(format_float(sum));
@@ -300,7 +306,7 @@ constexpr auto kCommands = std::to_array<Command>({
     accumulates("decrby", 3, decrby),
     accumulates("incrbyfloat", 3, incrbyfloat),
     reads("type", 2, type),
-    reads("mget", -2, get, Join::kArray),
+    reads("mget", -2, get_any, Join::kArray),
     reads("exists", -2, exists, Join::kCount),
     assigns<parse_set>("mset", -3, Join::kOk),
     claims(relates("msetnx", -3, msetnx, Layout::kPairs, Command::kWrites)),

@@ -1,5 +1,6 @@
 #include "gateway/execute/backend.h"
 
+#include "format/own_request.h"
 #include "gateway/resp/reply.h"
 
 namespace tessera::gateway {
@@ -85,7 +86,8 @@ void Backend::poll() {
   }
   // Room is made only afterwards, so that a walk's next page does not go before those in the line.
   size_t scanned_keys = 0;
-  for (const tessera_result& result : results) {
+  for (tessera_result result : results) {
+    if (is_head(result)) result.status = TESSERA_OK;  // Its `counter` has the type.
     Waiter& waiter = *std::bit_cast<Waiter*>(result.tag);
     scanned_keys += waiter.scanned_keys_;
     waiter.on_result(result);

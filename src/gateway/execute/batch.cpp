@@ -1,5 +1,6 @@
 #include "gateway/execute/batch.h"
 
+#include "format/own_request.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -92,7 +93,7 @@ tessera_request Batch::request() {
     request = Request::update(key(), &Batch::update, this);
   }
   request.request_id = c_bytes(request_id_);
-  return request;
+  return allow_hidden(request);
 }
 
 bool Batch::make_blind(std::span<tessera_request> steps) const {
@@ -211,7 +212,8 @@ void Batch::run_on_answer(const tessera_result& result) {
   boost::container::small_vector<tessera_item*, 1> pointers;
   for (tessera_item& item : items) {
     const tessera_result step = key_count() > 1 ? tessera_step_result(&result, pointers.size()) : result;
-    item.present = step.status == TESSERA_OK ? 1 : 0;
+    item.present = step.status == TESSERA_OK || is_head(step) ? 1 : 0;
+    item.reserved_type = static_cast<uint32_t>(step.counter);
     item.value = step.value;
     item.expires_at_ms = step.expires_at_ms;
     item.latest_ms = now_ms;

@@ -21,7 +21,7 @@ constexpr size_t kMaxReceivedWrites = kMaxTrailWrites / 16 * 15;
 void Fingerprint::add(const Call& call) {
   if (!call.command->has(Command::kWrites)) return;
   writes = true;
-  accumulates |= call.command->has(Command::kAccumulates);
+  accumulates |= call.command->accumulates(call.args);
   const auto mix = [this](Bytes word) {
     const Bytes hashed = accumulates ? word : word.substr(0, kHashedBytes);
     hash = std::rotl(hash, 7) * 31 + std::hash<Bytes>()(hashed) + word.size();

@@ -104,7 +104,7 @@ bool Parser::abandon(const char* error) {
 }
 
 void Parser::trim() {
-  if (step_.kind == Kind::kIncomplete && words_left_ == 0) slices_ = std::vector<Slice>();
+  if (step_.kind == Kind::kIncomplete && words_left_ == 0) slices_ = std::vector<WordSlice>();
 }
 
 Parser::Step Parser::parse_start(Bytes input, const Limits& limits) {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "gateway/resp/args.h"
+#include "words/args.h"
 
 namespace tessera::gateway {
 
@@ -42,7 +42,7 @@ class Parser {
   // Makes the next step a refusal, if an array is partly read. Returns whether one is.
   bool abandon(const char* error);
   bool in_mid_command() const { return words_left_ > 0 || skipping_; }
-  size_t held_bytes() const { return slices_.capacity() * sizeof(Slice); }
+  size_t held_bytes() const { return slices_.capacity() * sizeof(WordSlice); }
   void trim();
 
  private:
@@ -57,7 +57,7 @@ class Parser {
   size_t words_left_ = 0;
   size_t bytes_to_skip_ = 0;
   bool skipping_ = false;
-  std::vector<Slice> slices_;
+  std::vector<WordSlice> slices_;
   std::optional<OwnedArgs> unquoted_;
 };
 

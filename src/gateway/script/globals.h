@@ -1,9 +1,9 @@
 // The global variables of scripts. Scripts share one state, so none may change what another sees.
 #pragma once
 
-#include "gateway/resp/args.h"
 #include "gateway/script/sandbox.h"
 #include "gateway/script/settings.h"
+#include "words/args.h"
 
 namespace tessera::gateway {
 

@@ -3,11 +3,11 @@
 #include <random>
 #include <sstream>
 
-#include "gateway/resp/text.h"
 #include "gateway/script/cache.h"
 #include "gateway/script/globals.h"
 #include "gateway/script/standard.h"
 #include "gateway/script/values.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {

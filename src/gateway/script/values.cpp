@@ -6,7 +6,7 @@
 #include <charconv>
 #include <cmath>
 
-#include "gateway/resp/text.h"
+#include "words/text.h"
 
 namespace tessera::gateway {
 namespace {

@@ -7,10 +7,10 @@
 
 #include "base/bytes.h"
 
-namespace tessera::gateway {
+namespace tessera {
 
 // An offset and not a pointer, so that it survives the growth of the buffer that holds the word.
-struct Slice {
+struct WordSlice {
   uint32_t offset = 0;
   uint32_t size = 0;
 };
@@ -18,7 +18,7 @@ struct Slice {
 class Args {
  public:
   Args() = default;
-  Args(const char* base, std::span<const Slice> slices) : base_(base), slices_(slices) {}
+  Args(const char* base, std::span<const WordSlice> slices) : base_(base), slices_(slices) {}
 
   size_t size() const { return slices_.size(); }
   bool empty() const { return slices_.empty(); }
@@ -31,7 +31,7 @@ class Args {
   }
   size_t total_bytes() const {
     size_t bytes = 0;
-    for (const Slice& slice : slices_) bytes += slice.size;
+    for (const WordSlice& slice : slices_) bytes += slice.size;
     return bytes;
   }
   Args from(size_t first, size_t count = std::dynamic_extent) const {
@@ -40,7 +40,7 @@ class Args {
 
  private:
   const char* base_ = nullptr;
-  std::span<const Slice> slices_;
+  std::span<const WordSlice> slices_;
 };
 
 class OwnedArgs {
@@ -63,11 +63,11 @@ class OwnedArgs {
     bytes_.append(word);
   }
   Args view() const { return {bytes_.data(), slices_}; }
-  size_t bytes() const { return bytes_.size() + slices_.size() * sizeof(Slice); }
+  size_t bytes() const { return bytes_.size() + slices_.size() * sizeof(WordSlice); }
 
  private:
   std::string bytes_;
-  std::vector<Slice> slices_;
+  std::vector<WordSlice> slices_;
 };
 
-}  // namespace tessera::gateway
+}  // namespace tessera

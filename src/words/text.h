@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "base/bytes.h"
+#include "base/glob.h"
 
-namespace tessera::gateway {
+namespace tessera {
 
 constexpr char to_lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
 
@@ -21,12 +21,13 @@ std::optional<int64_t> parse_integer(Bytes text);
 
 // Infinities are numbers here, and NaN is not.
 std::optional<long double> parse_float(Bytes text);
+std::optional<double> parse_double(Bytes text);
+// The fewest digits that give the same number back, laid out as in Redis 7.2.
+std::string format_double(double value);
 // Up to 17 decimals, and never an exponent.
 std::string format_float(long double value);
 
-// `*`, `?`, `[a-c]`, `[^a]` and `\` on bytes. Takes time in proportion to the product of the sizes at worst.
-bool glob_matches(Bytes pattern, Bytes text);
-// What every match starts with.
+// What every match of a pattern starts with.
 Bytes glob_prefix(Bytes pattern);
 
-}  // namespace tessera::gateway
+}  // namespace tessera

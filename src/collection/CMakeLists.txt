@@ -1,0 +1,1 @@
+tessera_folder(collection tessera_words)

@@ -1,0 +1,327 @@
+// The commands on one sorted set.
+#include <array>
+#include <cmath>
+
+#include "collection/scores.h"
+
+namespace tessera::collection {
+namespace {
+
+using By = Range::By;
+
+// What a command finds of the members that it names.
+class Named {
+ public:
+  Named(Run run, std::vector<Bytes> members)
+      : members_(sorted(std::move(members))), ranks_(ranks_of(members_, run)) {}
+
+  size_t size() const { return members_.size(); }
+  size_t index_of(Bytes member) const {
+    return std::ranges::lower_bound(members_, member) - members_.begin();
+  }
+  Bytes member(size_t index) const { return members_[index]; }
+  size_t rank(size_t index) const { return ranks_[index]; }
+
+ private:
+  std::vector<Bytes> members_;
+  std::vector<size_t> ranks_;
+};
+
+void rewrite(Holder& key, Run run, std::vector<size_t> dropped, std::vector<Scored> added) {
+  if (dropped.empty() && added.empty()) return;
+  std::ranges::sort(dropped);
+  std::ranges::sort(added, std::less());
+  Editor editor(run);
+  auto next = dropped.begin();
+  const auto drop_before = [&](size_t end) {
+    for (; next != dropped.end() && *next < end; ++next) editor.drop({*next, *next + 1});
+  };
+  for (const Scored& entry : added) {
+    const size_t position = run.count_leading([&](Bytes other) { return scored(other) < entry; });
+    drop_before(position);
+    insert(editor, position, entry);
+  }
+  drop_before(run.size());
+  key.store(TESSERA_SORTED_SET, std::move(editor));
+}
+
+void remove(Holder& key, Run run, Span span) {
+  Editor editor(run);
+  editor.drop(span);
+  if (span.size() > 0) key.store(TESSERA_SORTED_SET, std::move(editor));
+}
+
+// ---- Adding ----
+
+struct Adding {
+  bool only_new = false;
+  bool only_old = false;
+  bool only_up = false;
+  bool only_down = false;
+  bool counts_changes = false;
+  bool increments = false;
+  Args pairs;
+
+  explicit Adding(Args args) {
+    const std::array options{std::pair{"nx", &only_new},       std::pair{"xx", &only_old},
+                             std::pair{"gt", &only_up},        std::pair{"lt", &only_down},
+                             std::pair{"ch", &counts_changes}, std::pair{"incr", &increments}};
+    for (pairs = args.from(1); !pairs.empty(); pairs = pairs.from(1)) {
+      const auto* option = std::ranges::find_if(options, [&](auto each) { return is(pairs[0], each.first); });
+      if (option == options.end()) break;
+      *option->second = true;
+    }
+  }
+
+  void check() const {
+    if (pairs.empty() || pairs.size() % 2 != 0) throw Refusal(kSyntaxError);
+    if (only_new && only_old) throw Refusal("ERR XX and NX options at the same time are not compatible");
+    if (((only_up || only_down) && only_new) || (only_up && only_down))
+      throw Refusal("ERR GT, LT, and/or NX options at the same time are not compatible");
+    if (increments && pairs.size() > 2)
+      throw Refusal("ERR INCR option supports a single increment-element pair");
+  }
+
+  // Nothing if the options leave the member alone.
+  std::optional<double> next_score(std::optional<double> old, double given) const {
+    if (old ? only_new : only_old) return std::nullopt;
+    if (!old) return given;
+    const double next = increments ? *old + given : given;
+    if (std::isnan(next)) throw Refusal("ERR resulting score is not a number (NaN)");
+    return (only_up && next <= *old) || (only_down && next >= *old) ? std::nullopt : std::optional(next);
+  }
+};
+
+void add(const Call& call, const Adding& adding) {
+  adding.check();
+  std::vector<double> given;
+  std::vector<Bytes> members;
+  for (size_t i = 0; i < adding.pairs.size(); i += 2) {
+    given.push_back(score_argument(adding.pairs[i]));
+    members.push_back(adding.pairs[i + 1]);
+  }
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  const Named named(run, members);
+  const auto stored_score = [&](size_t index) {
+    return named.rank(index) == kNoRank ? std::nullopt : std::optional(scored(run[named.rank(index)]).score);
+  };
+  std::vector<std::optional<double>> changed(named.size());
+  std::optional<double> next;
+  size_t counted = 0;
+  for (size_t i = 0; i < members.size(); ++i) {
+    const size_t index = named.index_of(members[i]);
+    const std::optional<double> old = changed[index] ? changed[index] : stored_score(index);
+    next = adding.next_score(old, given[i]);
+    if (!next || next == old) continue;
+    changed[index] = next;
+    counted += !old || adding.counts_changes ? 1 : 0;
+  }
+  std::vector<size_t> dropped;
+  std::vector<Scored> added;
+  for (size_t index = 0; index < named.size(); ++index) {
+    const std::optional<double> score = changed[index];
+    if (score) added.push_back({*score, named.member(index)});
+    if (score && named.rank(index) != kNoRank) dropped.push_back(named.rank(index));
+  }
+  rewrite(call.key(), run, std::move(dropped), std::move(added));
+  if (!adding.increments) return call.reply.count(counted);
+  next ? call.reply.score(*next) : call.reply.null();
+}
+
+void zadd(const Call& call) { add(call, Adding(call.args)); }
+
+void zincrby(const Call& call) {
+  Adding adding(call.args);
+  adding.increments = true;
+  add(call, adding);
+}
+
+// ---- Members by name ----
+
+void zrem(const Call& call) {
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  std::vector<size_t> ranks = ranks_of(sorted(call.args.from(1)), run);
+  std::erase(ranks, kNoRank);
+  const size_t removed = ranks.size();
+  rewrite(call.key(), run, std::move(ranks), {});
+  call.reply.count(removed);
+}
+
+template <bool Several>
+void zscore(const Call& call) {
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  const Named named(run, sorted(call.args.from(1)));
+  if (Several) call.reply.array(call.args.size() - 1);
+  for (size_t i = 1; i < call.args.size(); ++i) {
+    const size_t rank = named.rank(named.index_of(call.args[i]));
+    rank != kNoRank ? call.reply.score(scored(run[rank]).score) : call.reply.null();
+  }
+}
+
+template <bool Reverse>
+void zrank(const Call& call) {
+  if (call.args.size() > 3) throw wrong_arity(Reverse ? "zrevrank" : "zrank");
+  const bool with_score = call.args.size() == 3;
+  if (with_score && !is(call.args[2], "withscore")) throw Refusal(kSyntaxError);
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  const size_t rank = ranks_of(std::array{call.args[1]}, run).front();
+  if (rank == kNoRank) return with_score ? call.reply.null_array() : call.reply.null();
+  if (with_score) call.reply.array(2);
+  call.reply.count(Reverse ? run.size() - 1 - rank : rank);
+  if (with_score) call.reply.score(scored(run[rank]).score);
+}
+
+// ---- Ranges ----
+
+template <By Kind>
+void count_range(const Call& call) {
+  const Range range(Kind, call.args[1], call.args[2]);
+  call.reply.count(range.in(call.key().open(TESSERA_SORTED_SET)).size());
+}
+
+template <By Kind>
+void remove_range(const Call& call) {
+  const Range range(Kind, call.args[1], call.args[2]);
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  const Span span = range.in(run);
+  remove(call.key(), run, span);
+  call.reply.count(span.size());
+}
+
+// Any form of ZRANGE. What the command's name leaves open, its options may choose.
+struct Listing {
+  std::optional<By> by;
+  std::optional<bool> reverse;
+  bool stores = false;
+  bool with_scores = false;
+  int64_t offset = 0;
+  int64_t limit = -1;
+
+  void take(Args options) {
+    for (size_t i = 0; i < options.size(); ++i) {
+      if (!stores && is(options[i], "withscores")) {
+        with_scores = true;
+      } else if (is(options[i], "limit") && i + 2 < options.size()) {
+        offset = integer_argument(options[++i]);
+        limit = integer_argument(options[++i]);
+      } else if (!reverse && is(options[i], "rev")) {
+        reverse = true;
+      } else if (!by && (is(options[i], "byscore") || is(options[i], "bylex"))) {
+        by = is(options[i], "byscore") ? By::kScore : By::kName;
+      } else {
+        throw Refusal(kSyntaxError);
+      }
+    }
+    if (limit != -1 && by.value_or(By::kRank) == By::kRank)
+      throw Refusal("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX");
+    if (with_scores && by == By::kName)
+      throw Refusal("ERR syntax error, WITHSCORES not supported in combination with BYLEX");
+  }
+
+  Span limited(Span span) const {
+    if (by.value_or(By::kRank) == By::kRank) return span;
+    // A negative offset or limit stands for a huge one.
+    const size_t skipped = std::min<size_t>(offset, span.size());
+    const size_t count = std::min<size_t>(limit, span.size() - skipped);
+    const size_t first = reverse == true ? span.end - skipped - count : span.first + skipped;
+    return {first, first + count};
+  }
+};
+
+void list(const Call& call, Listing listing) {
+  const Args args = call.args.from(listing.stores ? 2 : 1);
+  listing.take(args.from(2));
+  const Range range(listing.by.value_or(By::kRank), args[0], args[1], listing.reverse == true);
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  const Span span = listing.limited(range.in(run));
+  if (!listing.stores)
+    return reply_with_entries(run, span, listing.reverse == true, listing.with_scores, call.reply);
+  Editor editor(run);
+  editor.drop({0, span.first});
+  editor.drop({span.end, run.size()});
+  call.target().overwrite(TESSERA_SORTED_SET, std::move(editor));
+  call.reply.count(span.size());
+}
+
+template <By Kind, bool Reverse>
+void list_by(const Call& call) {
+  list(call, {Kind, Reverse});
+}
+void zrange(const Call& call) { list(call, {}); }
+void zrangestore(const Call& call) { list(call, {.stores = true}); }
+
+// ---- Pops ----
+
+template <bool Lowest>
+void pop(const Call& call) {
+  const std::optional<size_t> count = pop_count(call.args);
+  const Run run = call.key().open(TESSERA_SORTED_SET);
+  const Span span = end_of(run, Lowest, count.value_or(1));
+  remove(call.key(), run, span);
+  if (count || run.empty()) return reply_with_entries(run, span, !Lowest, true, call.reply);
+  call.reply.array(2);
+  call.reply.bulk(scored(run[span.first]).member);
+  call.reply.score(scored(run[span.first]).score);
+}
+
+void zmpop(const Call& call) {
+  const auto [lowest, count] = pop_of_many(call, "min", "max");
+  for (size_t i = 0; i < call.keys.size(); ++i) {
+    const Run run = call.keys[i].open(TESSERA_SORTED_SET);
+    if (run.empty()) continue;
+    const Span span = end_of(run, lowest, count);
+    remove(call.keys[i], run, span);
+    call.reply.array(2);
+    call.reply.bulk(call.args[1 + i]);
+    call.reply.array(span.size());
+    for (size_t n = 0; n < span.size(); ++n) {
+      const auto [score, member] = scored(run[lowest ? span.first + n : span.end - 1 - n]);
+      call.reply.array(2);
+      call.reply.bulk(member);
+      call.reply.score(score);
+    }
+    return;
+  }
+  call.reply.null_array();
+}
+
+constexpr Showing kShowing{TESSERA_SORTED_SET,
+                           [](Bytes entry) { return scored(entry).member; },
+                           [](Bytes entry, Sink& reply) { reply.score(scored(entry).score); },
+                           [](Bytes entry, Sink& reply) { reply.bulk(format_double(scored(entry).score)); },
+                           "withscores",
+                           "noscores"};
+
+constexpr auto kCommands = std::to_array<Command>({
+    {"zadd", -4, zadd, kWrites, nullptr, [](Args args) { return Adding(args).increments; }},
+    {"zincrby", 4, zincrby, kAccumulates},
+    {"zrem", -3, zrem, kWrites},
+    {"zremrangebyrank", 4, remove_range<By::kRank>, kAccumulates},
+    {"zremrangebyscore", 4, remove_range<By::kScore>, kWrites},
+    {"zremrangebylex", 4, remove_range<By::kName>, kWrites},
+    {"zpopmin", -2, pop<true>, kAccumulates},
+    {"zpopmax", -2, pop<false>, kAccumulates},
+    {"zmpop", -4, zmpop, kAccumulates, keys_to_pop},
+    {"zrangestore", -5, zrangestore, kAccumulates, [](Args) { return KeyPlaces{1, 1, true}; }},
+    {"zcard", 2, count_entries<TESSERA_SORTED_SET>},
+    {"zscore", 3, zscore<false>},
+    {"zmscore", -3, zscore<true>},
+    {"zrank", -3, zrank<false>},
+    {"zrevrank", -3, zrank<true>},
+    {"zcount", 4, count_range<By::kScore>},
+    {"zlexcount", 4, count_range<By::kName>},
+    {"zrange", -4, zrange},
+    {"zrevrange", -4, list_by<By::kRank, true>},
+    {"zrangebyscore", -4, list_by<By::kScore, false>},
+    {"zrevrangebyscore", -4, list_by<By::kScore, true>},
+    {"zrangebylex", -4, list_by<By::kName, false>},
+    {"zrevrangebylex", -4, list_by<By::kName, true>},
+    {"zrandmember", -2, [](const Call& call) { reply_at_random(call, kShowing); }},
+    {"zscan", -3, [](const Call& call) { scan(call, kShowing); }},
+});
+
+}  // namespace
+
+std::span<const Command> sorted_set_commands() { return kCommands; }
+
+}  // namespace tessera::collection

@@ -1,0 +1,1 @@
+tessera_folder(words tessera_base)
