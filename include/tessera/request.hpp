@@ -112,6 +112,21 @@ class Request {
   static Request get_counter(std::string_view name) { return {TESSERA_COUNTER_GET, name}; }
   static Request erase_counter(std::string_view name) { return {TESSERA_COUNTER_DELETE, name}; }
 
+  // With no version it gives the key as it is. Pass each result's version to the next watch.
+  static Request watch(std::string_view key, tessera_version seen = {}) {
+    return Request(TESSERA_WATCH, key).set(&tessera_request::version, seen);
+  }
+  static Request publish(std::string_view channel, std::string_view message) {
+    return Request(TESSERA_PUBLISH, channel).set(&tessera_request::value, c_bytes(message));
+  }
+  static Request subscribe(std::string_view channel) { return {TESSERA_SUBSCRIBE, channel}; }
+  static Request unsubscribe(std::string_view channel) { return {TESSERA_UNSUBSCRIBE, channel}; }
+  // The position is the value from the subscribe, or from the last listen.
+  static Request listen(std::string_view channel, std::string_view position) {
+    return Request(TESSERA_LISTEN, channel).set(&tessera_request::value, c_bytes(position));
+  }
+  static Request subscribers(std::string_view channel) { return {TESSERA_SUBSCRIBERS, channel}; }
+
   Request& tag(std::uint64_t tag) { return set(&tessera_request::tag, tag); }
   Request& request_id(std::string_view id) { return set(&tessera_request::request_id, c_bytes(id)); }
   Request& timeout(Milliseconds limit) {
@@ -139,6 +154,16 @@ class Request {
 
   Request& count(std::uint32_t keys) { return set(&tessera_request::count, keys); }
   Request& with_values(bool wanted = true) { return set(&tessera_request::with_values, wanted); }
+
+  // How often a watch or a listen looks.
+  Request& every(Milliseconds interval) {
+    return set(&tessera_request::delta, std::clamp<std::int64_t>(interval.count(), 1, UINT32_MAX));
+  }
+  // See tessera_channel_flags.
+  Request& pattern() { return count(raw_.count | TESSERA_PATTERN); }
+  Request& sharded() { return count(raw_.count | TESSERA_SHARDED); }
+  Request& at_once() { return count(raw_.count | TESSERA_AT_ONCE); }
+  Request& matching() { return count(raw_.count | TESSERA_MATCHING); }
 
   operator const tessera_request&() const { return raw_; }  // NOLINT(google-explicit-constructor)
 

@@ -2,6 +2,7 @@
 
 from ._asyncio import AsyncClient
 from ._client import Client
+from ._notices import Message, Subscription
 from ._polled import PolledClient
 from ._pump import Pending
 from ._requests import Step
@@ -32,12 +33,14 @@ __all__ = [
     "Expiring",
     "Item",
     "Lease",
+    "Message",
     "OutcomeUnknown",
     "Pending",
     "PolledClient",
     "Status",
     "Step",
     "StepResult",
+    "Subscription",
     "Version",
     "Write",
 ]

@@ -5,7 +5,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
-from . import _operations
+from . import _notices, _operations
 from ._connection import Connection, Inspectable
 from ._operations import Call
 from ._options import ClientOptions, Config, options_of
@@ -110,6 +110,13 @@ class AsyncClient(Inspectable):
     add_to_counter = _awaited(_operations.add_to_counter)
     get_counter = _awaited(_operations.get_counter)
     delete_counter = _awaited(_operations.delete_counter)
+    watch = _awaited(_notices.watch)
+    publish = _awaited(_notices.publish)
+    subscribe = _awaited(_notices.subscribe)
+    listen = _awaited(_notices.listen)
+    unsubscribe = _awaited(_notices.unsubscribe)
+    subscribers = _awaited(_notices.subscribers)
+    channels = _awaited(_notices.channels)
     update = _awaited(_operations.update)
 
     async def delete_prefix(self, prefix: Data) -> int:
@@ -134,7 +141,7 @@ class AsyncClient(Inspectable):
     async def flush(self, timeout: float | None = None) -> int:
         """Waits for the operations that have begun, cancelled ones too. Returns how many are left."""
         await asyncio.sleep(0)  # Tasks that have only been created begin now.
-        begun = list(self._pump.unfinished)
+        begun = list(self._pump.awaited())
         try:
             async with asyncio.timeout(timeout):
                 for pending in begun:

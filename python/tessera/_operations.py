@@ -27,6 +27,10 @@ class Call(Generic[T]):
     def writes(self) -> bool:
         return any(raw.op not in _abi.READS for raw in self.requests)
 
+    def waits(self) -> bool:
+        """Whether it is a watch or a listen, for which a flush does not wait."""
+        return any(raw.op in _abi.WAITS for raw in self.requests[:1])
+
     def __post_init__(self) -> None:
         if self.timeout is not None:
             _requests.milliseconds("timeout", self.timeout, 2**32)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
-from . import _operations
+from . import _notices, _operations
 from ._connection import Connection, Inspectable
 from ._operations import Call
 from ._options import ClientOptions, Config, options_of
@@ -70,6 +70,13 @@ class PolledClient(Inspectable):
     add_to_counter = _started(_operations.add_to_counter)
     get_counter = _started(_operations.get_counter)
     delete_counter = _started(_operations.delete_counter)
+    watch = _started(_notices.watch)
+    publish = _started(_notices.publish)
+    subscribe = _started(_notices.subscribe)
+    listen = _started(_notices.listen)
+    unsubscribe = _started(_notices.unsubscribe)
+    subscribers = _started(_notices.subscribers)
+    channels = _started(_notices.channels)
     update = _started(_operations.update)
 
     def poll(self, wait: float | None = 0) -> list[Pending[Any]]:
@@ -83,9 +90,9 @@ class PolledClient(Inspectable):
     def flush(self, timeout: float | None = None) -> int:
         """Waits for every operation to end, and returns how many have not. The next poll returns the rest."""
         began = time.monotonic()
-        self._poll_until(lambda: not self._pump.unfinished, timeout)
+        self._poll_until(lambda: not any(self._pump.awaited()), timeout)
         self._pump.tidy_up(None if timeout is None else began + timeout - time.monotonic())
-        return len(self._pump.unfinished)
+        return len(list(self._pump.awaited()))
 
     def fileno(self) -> int:
         """For an event loop: poll when this is readable, after starting, and when poll_due has passed."""

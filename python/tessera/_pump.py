@@ -10,7 +10,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Generic, TypeVar
 
 from . import _abi, _functions
@@ -143,6 +143,10 @@ class Pump:
         for key in write._keys():
             self._cancelled.setdefault(key, set()).add(write)
 
+    def awaited(self) -> Iterator[Pending[Any]]:
+        """The unfinished operations that a flush waits for."""
+        return (pending for pending in list(self.unfinished) if not pending._call.waits())
+
     def take_ended(self) -> list[Pending[Any]]:
         with self._turn:
             ended, self.ended = list(self.ended), {}
@@ -153,7 +157,7 @@ class Pump:
         self.use(lambda _: self._poll(int(min(wait * 1e6, RETRY_US if any(self._held) else SLICE_US))))
 
     def tidy_up(self, timeout: float | None) -> None:
-        self.use(lambda connection: None if self._flights else connection.tidy_up(timeout))
+        self.use(lambda connection: None if any(self.awaited()) else connection.tidy_up(timeout))
 
     def poll_due(self) -> float | None:
         due = 0.0 if self.ended or self._arrivals else self.use(Connection.poll_due)

@@ -13,7 +13,9 @@ inline Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
 constexpr bool is_on_counter(uint32_t op) {
   return op >= TESSERA_COUNTER_ADD && op <= TESSERA_COUNTER_DELETE;
 }
-constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT || op == TESSERA_LEASE; }
+constexpr bool carries_value(uint32_t op) {
+  return op == TESSERA_PUT || op == TESSERA_LEASE || op == TESSERA_PUBLISH || op == TESSERA_LISTEN;
+}
 
 constexpr Cause kTooMuchInFlight{TESSERA_BUSY,
                                  "too much is in flight; poll for results before submitting more"};

@@ -27,6 +27,8 @@ std::vector<Story> deed_stories();
 std::vector<Story> doubt_stories();
 // What a sync covers beyond its own key, and the losses that it must hear of.
 std::vector<Story> sync_stories();
+// Watches of keys, and channels.
+std::vector<Story> notice_stories();
 // Servers and keepers that fail, and damaged memory.
 std::vector<Story> failover_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.

@@ -119,6 +119,9 @@ struct Sight : Errand {
   tessera_version stamp{};
   bool is_claimed = false;  // A writer may have logged a successor of `found`.
   Hoard* hoard = nullptr;   // It must have room for the record.
+  // If the key is still at this version, the get may say only that, as one with `if_changed` does.
+  const tessera_version* known = nullptr;
+  bool is_unchanged = false;
 };
 
 // What a Submission has if it is one of a transaction's writes. Its `op` is then TESSERA_TRANSACTION.

@@ -1,0 +1,183 @@
+#include "client/notice/listeners.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// It also keeps a result with entries from passing for that of a transaction. See step_report.h.
+constexpr Bytes kPositionMark = "p";
+constexpr size_t kMostCatchingUp = 2 * kRings;
+// One that does not wait stops short of the ring's end once it has read so much.
+constexpr uint64_t kMostBytesAtOnce = 4 * kMiB;
+
+}  // namespace
+
+std::vector<uint32_t> rings_for(ChannelName channel) {
+  if (channel.kind != ChannelKind::kPattern) return {ring_of(channel.name)};
+  std::vector<uint32_t> all;
+  while (all.size() < kRings) all.push_back(all.size());
+  return all;
+}
+
+void give_positions(Submission& request, std::span<const RingPosition> positions) {
+  const Buffer value(kPositionMark.size() + positions.size_bytes());
+  append(append(value.data(), kPositionMark), bytes_in(positions));
+  if (!request.page) request.page = std::make_unique<ScanPage>();
+  request.page->records.push_back(value);
+  request.result.value = {value.data(), value.size()};
+}
+
+bool is_position_for(ChannelKind kind, Bytes position) {
+  const size_t rings = kind == ChannelKind::kPattern ? kRings : 1;
+  return position.starts_with(kPositionMark) &&
+         position.size() == kPositionMark.size() + (rings * sizeof(RingPosition));
+}
+
+class Listeners::Listener {
+ public:
+  Listener(Listeners& all, std::unique_ptr<Submission> request, ChannelKind kind, bool at_once)
+      : all_(all), host_(all.host_), request_(std::move(request)), name_(request_->data), at_once_(at_once) {
+    const ChannelName channel{kind, request_->key()};
+    const char* position = request_->value().data() + kPositionMark.size();
+    for (const uint32_t ring : rings_for(channel)) {
+      places_.push_back(
+          {&all.follower_of(ring),
+           {channel, interval_of(*request_), load<RingPosition>(position), [this] { wake(); }}});
+      position += sizeof(RingPosition);
+    }
+    deadline_.at(request_->deadline);
+  }
+
+  Task<> run() {
+    for (bool is_first = true; request_; is_first = false) {
+      TaskGroup reads(host_.env);
+      bool is_seated = true;
+      for (Place& place : places_) {
+        if (!(at_once_ && is_first) && place.follower->serve(place.seat, *page_)) continue;
+        is_seated = false;
+        reads.spawn(catch_up_in_turn(place));
+      }
+      co_await reads.join();
+      if (!request_) break;
+      if (!page_->entries.empty()) co_return answer();
+      if (failure_.status != TESSERA_OK && (at_once_ || failure_.status != TESSERA_UNAVAILABLE))
+        co_return end(failure_);
+      if (at_once_) co_return answer();
+      if (!is_seated) continue;
+      for (Place& place : places_) place.follower->sit(place.seat);
+      co_await woken_.wait();
+    }
+  }
+
+ private:
+  struct Place {
+    Follower* follower;
+    Follower::Seat seat;
+    bool has_reached_end = false;  // As it was after the request began.
+  };
+
+  void wake() {
+    for (Place& place : places_) place.follower->leave(place.seat);
+    woken_.notify();
+  }
+
+  Task<> catch_up_in_turn(Place& place) {
+    if (all_.catching_up_ == kMostCatchingUp) {
+      Signal turn(host_.env);
+      all_.line_.push_back(&turn);
+      co_await turn.wait();
+    } else {
+      ++all_.catching_up_;
+    }
+    if (const Cause cause = request_ ? co_await catch_up(place) : Cause{}; cause.status != TESSERA_OK)
+      failure_ = failure_.status == TESSERA_LOST ? failure_ : cause;
+    if (all_.line_.empty()) {
+      --all_.catching_up_;
+    } else {
+      all_.line_.front()->notify();
+      all_.line_.pop_front();
+    }
+  }
+
+  Task<Cause> catch_up(Place& place) {
+    TESSERA_PROBE("listener read the ring for itself");
+    RingPosition& at = place.seat.position;
+    OwnedRun head;
+    if (const Cause cause = take_run(co_await host_.read(place.follower->key()), head);
+        cause.status != TESSERA_OK)
+      co_return cause;
+    if ((head.life != at.life && !TESSERA_MUTANT(follower_ignores_life)) || head.next() < at.number)
+      co_return kRingLost;
+    for (uint64_t bytes = 0; at.number < head.next() && request_ && bytes < kMostBytesAtOnce;) {
+      std::vector<Delivery> deliveries;
+      if (const Cause cause = co_await read_deliveries(host_, head, at.number, deliveries);
+          cause.status != TESSERA_OK)
+        co_return cause;
+      if (!request_) break;
+      for (Delivery& delivery : deliveries) {
+        delivery.collect(place.seat.channel, *page_);
+        bytes += delivery.bytes();
+        ++at.number;
+      }
+      if (!at_once_) break;
+    }
+    place.seat.is_in_doubt = false;
+    place.has_reached_end = at.number == head.next();
+    co_return Cause{};
+  }
+
+  std::vector<RingPosition> positions() const {
+    std::vector<RingPosition> all;
+    all.reserve(places_.size());
+    for (const Place& place : places_) all.push_back(place.seat.position);
+    return all;
+  }
+
+  // A failure would lose how far the listener has come, and a busy ring may soon drop where it began.
+  void give_up() {
+    wake();
+    const Time lately = request_->deadline - NoticeHost::kLately;
+    const bool has_heard = !at_once_ && std::ranges::all_of(places_, [&](const Place& place) {
+      return place.follower->has_heard_since(lately);
+    });
+    const bool has_moved = bytes_in(positions()) != request_->value().substr(kPositionMark.size());
+    has_heard || has_moved ? answer() : end(failure_.status != TESSERA_OK ? failure_ : kNoAnswer);
+  }
+
+  void answer() {
+    if (!page_->entries.empty()) all_.note_activity(host_.env.now());
+    request_->page = std::move(page_);
+    give_positions(*request_, positions());
+    request_->result.repeated = at_once_ && std::ranges::all_of(places_, &Place::has_reached_end) ? 1 : 0;
+    end({});
+  }
+
+  void end(Cause cause) { host_.answer(std::move(request_), cause); }
+
+  Listeners& all_;
+  NoticeHost& host_;
+  std::unique_ptr<Submission> request_;  // Null once it has ended. Its gets may go on.
+  const Buffer name_;                    // The seats point into it.
+  const bool at_once_;
+  boost::container::small_vector<Place, 1> places_;
+  std::unique_ptr<ScanPage> page_ = std::make_unique<ScanPage>();
+  Cause failure_;
+  Signal woken_{host_.env};
+  Timer deadline_{host_.env, [this] { give_up(); }};
+};
+
+Follower& Listeners::follower_of(uint32_t ring) {
+  std::optional<Follower>& follower = followers_.at(ring);
+  return follower ? *follower : follower.emplace(host_, pace_, ring);
+}
+
+Task<> Listeners::listen(std::unique_ptr<Submission> request, ChannelKind kind, bool at_once) {
+  Listener listener(*this, std::move(request), kind, at_once);
+  co_await listener.run();
+}
+
+}  // namespace tessera
