@@ -4,6 +4,7 @@
 // A read's answer is final if it was asked for, or asked for again, after all earlier commands had theirs:
 // the key then held that value no earlier than they took effect. Versions never repeat, so a read that finds
 // its version again keeps the moment of its first answer, and one such round settles a whole run of reads.
+// A read that finds the same key and version as the command before it needs no such round.
 #include "gateway/execute/window.h"
 
 namespace tessera::gateway {
@@ -24,7 +25,13 @@ class RedisOrder final : public Order {
     operation.version = {};
     // So that an absent key gets a version too.
     request.if_changed = request.op == TESSERA_GET && !queue.empty() ? 1 : 0;
-    return {};
+    Operation* const latest = request.if_changed != 0 ? queue.back().get() : nullptr;
+    operation.repeats_key =
+        latest != nullptr && latest->whole && latest->batch.key() == operation.batch.key();
+    // It shares an answer only if it had arrived before that was asked for. One that confirms has no value.
+    const bool follows = operation.repeats_key && latest->arrival == operation.arrival && !latest->done &&
+                         latest->version == tessera_version{};
+    return {.leader = follows ? latest : nullptr};
   }
 
   void on_sent(Operation& operation) override { operation.asked_at = clock_; }
@@ -39,7 +46,10 @@ class RedisOrder final : public Order {
 
   bool settle(const Operation& operation) override {
     const bool too_early = !operation.batch.writes() && operation.asked_at < settled_before_;
-    if (too_early && !failed(operation.batch.status())) return false;
+    const bool is_same = operation.repeats_key && operation.version == settled_version_ &&
+                         settled_version_ != tessera_version{};
+    if (too_early && !is_same && !failed(operation.batch.status())) return false;
+    settled_version_ = failed(operation.batch.status()) ? tessera_version{} : operation.version;
     settled_at_ = std::max(settled_at_, operation.answered_at);
     if (operation.last) settled_before_ = settled_at_;
     ++settled_lately_;
@@ -69,12 +79,13 @@ class RedisOrder final : public Order {
   }
 
  private:
-  uint64_t clock_ = 0;           // Counts answers.
-  uint64_t settled_at_ = 0;      // By when everything that is settled had its answer.
-  uint64_t settled_before_ = 0;  // The same, without the command that is partly settled.
-  size_t settled_lately_ = 0;    // Since reads were last sent again.
-  size_t reach_ = 0;             // Of the last round.
-  bool cut_short_ = false;       // That round found no room, which says nothing of how far it would have got.
+  uint64_t clock_ = 0;                 // Counts answers.
+  uint64_t settled_at_ = 0;            // By when everything that is settled had its answer.
+  uint64_t settled_before_ = 0;        // The same, without the command that is partly settled.
+  tessera_version settled_version_{};  // Of the last read that has been settled.
+  size_t settled_lately_ = 0;          // Since reads were last sent again.
+  size_t reach_ = 0;                   // Of the last round.
+  bool cut_short_ = false;  // That round found no room, which says nothing of how far it would have got.
   bool rereading_ = false;
 };
 

@@ -35,9 +35,11 @@ struct Operation final : Waiter {
   uint64_t asked_at = 0;      // When it last went to the store, on that order's clock.
   uint64_t answered_at = 0;   // When it first got the answer that it has.
   tessera_version version{};  // Of that answer, if it has one.
+  bool repeats_key = false;   // The command before it reads only the same key.
 
   // For KeyOrder.
   uint64_t key_hash = 0;
+
   Operation* follower = nullptr;  // The next read that shares this one's answer.
 
   void on_result(const tessera_result& result) override;

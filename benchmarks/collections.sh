@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Times commands on collections through one gateway and on one unreplicated Valkey, by turns. Each cell has the
+# lowest and the highest of its runs, in thousands a second.
+#
+#   benchmarks/collections.sh [GATEWAY FLAGS]
+#
+# It needs valkey-server and valkey-benchmark 9 on the PATH (or VALKEY_BIN, their folder). SIZES lists the
+# numbers of entries, and MODES the loads as CONNECTIONS:PIPELINE.
+set -euo pipefail
+tessera=${TESSERA:-$(dirname "$0")/../build/release/bin/tessera}
+PATH=${VALKEY_BIN:+$VALKEY_BIN:}$PATH
+# shellcheck source=benchmarks/scratch.sh
+source "$(dirname "$0")/scratch.sh"
+ours=${GATEWAY_PORT:-16380} theirs=${VALKEY_PORT:-16379}
+
+"$tessera" up --dir "$dir/cluster" >/dev/null
+"$tessera" gateway --no-password --allow-flush --port "$ours" "$@" >/dev/null &
+valkey-server --bind 127.0.0.1 --port "$theirs" --save '' --dir "$dir" >/dev/null &
+for port in "$ours" "$theirs"; do
+  timeout 10 sh -c "until valkey-cli -p $port ping >/dev/null 2>&1; do sleep 0.1; done"
+done
+
+# load PORT WORDS... runs valkey-benchmark, in which __rand_int__ is below $size.
+load() { valkey-benchmark -p "$1" -r "$size" --csv "${@:2}" 2>/dev/null; }
+
+# compare WORDS... prints a row for that command.
+compare() {
+  printf '%-8s %-46s' "$size" "${*//__rand_int__/N}"
+  for mode in ${MODES:-1:1 50:1 50:16}; do
+    local -A rates=()
+    for ((round = 0; round < ${ROUNDS:-2}; round++)); do
+      for port in "$theirs" "$ours"; do
+        rates[$port]+=$(load "$port" -c "${mode%:*}" -P "${mode#*:}" --duration "${SECONDS_EACH:-1}" "$@" |
+          awk -F'"' 'NR == 2 { printf " %.1f", $4 / 1000 }')
+      done
+    done
+    for port in "$theirs" "$ours"; do
+      printf ' %13s' "$(xargs -n 1 <<<"${rates[$port]}" | sort -n | sed -n '1p;$p' | paste -sd-)"
+    done
+  done
+  echo
+}
+
+echo "entries, command, and then Valkey and the gateway for each of ${MODES:-1:1 50:1 50:16}"
+for size in ${SIZES:-100 10000}; do
+  for port in "$theirs" "$ours"; do
+    valkey-cli -p "$port" flushall >/dev/null
+    load "$port" -n "$size" -P 10 --sequential zadd board __rand_int__ __rand_int__ >/dev/null
+    load "$port" -n "$size" -P 10 --sequential hset rooms __rand_int__ twenty-bytes-of-room >/dev/null
+  done
+  compare hset rooms __rand_int__ twenty-bytes-of-room
+  compare hget rooms __rand_int__
+  compare zincrby board 1 __rand_int__
+  compare zrank board __rand_int__
+  compare zrevrange board 0 99 withscores
+done
+size=100000 # Now that of the keys, each a hash of one field.
+compare hincrby player:__rand_int__ gold 1
+compare hgetall player:__rand_int__
