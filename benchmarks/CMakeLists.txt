@@ -12,3 +12,6 @@ target_link_libraries(transaction_speed PRIVATE Tessera::tessera)
 
 add_executable(counter_load counter_load.cpp)
 target_link_libraries(counter_load PRIVATE Tessera::tessera)
+
+add_executable(channel_load channel_load.cpp)
+target_link_libraries(channel_load PRIVATE tessera_net)

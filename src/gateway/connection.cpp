@@ -1,5 +1,7 @@
 #include "gateway/connection.h"
 
+#include "gateway/blocking/commands.h"
+#include "gateway/pubsub/commands.h"
 #include "words/text.h"
 
 namespace tessera::gateway {
@@ -66,7 +68,7 @@ const Command* command_in(const Envelope& envelope) {
 
 Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
                        Shared& shared, uint64_t id, const Time& caught_up_at, std::function<void()> on_end)
-    : session_(backend, interpreter, guard_, shared, id),
+    : session_(backend, interpreter, guard_, shared, id, wake_),
       on_end_(std::move(on_end)),
       wake_(loop, [this] { pump(); }),
       recheck_(loop, [this] { wake_.soon(); }),
@@ -204,13 +206,15 @@ void Connection::on_writable() {
 void Connection::pump() {
   guard_.before_turn();
   check_client();
+  if (!session_.outbox.empty()) session_.outbox.advance();
   window_.retire(out_);
   look_for_short_pause();
   start_commands();
   if (end_of_input_ || has_noted_close_ || (!reading_ && session_.shared.closes.has_found(session_.id)))
     note_close();
   doubt_write_if_read_late();
-  if (!slow_.armed() && (!idle() || is_next_)) slow_.after(Turn::kPatience);
+  if (end_of_input_ || session_.quitting || is_hurried()) session_.blocker.give_up();
+  if (!slow_.armed() && (!idle() || is_next_) && !session_.blocker.is_waiting()) slow_.after(Turn::kPatience);
   control_shedding();
   if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
     const bool was_full = output_full();
@@ -223,7 +227,9 @@ void Connection::pump() {
   control_reading();
   guard_.after_turn();
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
-            guard_.held_bytes() + ledger_.held_bytes());
+            guard_.held_bytes() + ledger_.held_bytes() + session_.outbox.held_bytes() +
+            session_.subscriptions.held_bytes());
+  session_.subscriptions.note_sent();
 
   if (!may_close()) return;
   guard_.note_end();
@@ -400,6 +406,8 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (window_.in_mid_command()) return window_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", envelope);
+  if (const auto refusal = session_.only_listens() ? refusal_while_subscribed(command) : std::nullopt)
+    return refuse(*refusal, envelope);
   if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_keys())) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one",
                   envelope);
@@ -428,7 +436,9 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
 bool Connection::start(const Command& command, const Envelope& envelope) {
   const Args args = envelope.words.from(1);
   const bool queued = is_queued(command);
-  if (!queued && !command.keys_in(args).empty()) return window_.start(command, args);
+  if (!queued && !command.keys_in(args).empty() && !blocks(command))
+    return session_.outbox.empty() && window_.start(command, args);
+  if (!queued && publishes(command)) return start_publish(command, envelope);
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
@@ -441,6 +451,8 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
       session_.multi.queue(command, args);
       guard_.note_queued(command, args);
       lone_reply_.status("QUEUED");
+    } else if (blocks(command)) {
+      jobs_.spawn(run_job(session_.blocker.pop(command, args)));
     } else if (command.is_script()) {
       Batch::run_without_key({&command, args}, session_);
     } else if (const Job* job = std::get_if<Job>(&command.run)) {
@@ -457,6 +469,17 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
   }
   out_.take(lone_text_);
   return true;
+}
+
+// The commands before it have ended, so whoever hears the message can read what they wrote.
+bool Connection::start_publish(const Command& command, const Envelope& envelope) {
+  if (!window_.empty() || !session_.outbox.has_room()) return false;
+  try {
+    session_.outbox.add(post_of(command, envelope.words.from(1)));
+    return true;
+  } catch (const Refusal& refusal) {
+    return refuse(refusal.what(), envelope);
+  }
 }
 
 Task<> Connection::run_job(Task<> job) {

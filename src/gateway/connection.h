@@ -50,6 +50,7 @@ class Connection final : StreamEvents, Guarded {
   bool is_queued(const Command& command) const {
     return session_.multi.open && !command.has(Command::kSteersMulti);
   }
+  bool start_publish(const Command& command, const Envelope& envelope);
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, const Envelope& envelope = {});
   void note_refused(Bytes error, const Envelope& envelope);
@@ -62,7 +63,9 @@ class Connection final : StreamEvents, Guarded {
   // Whether every command that has been taken has its reply.
   bool answered() const { return idle() && refused_ == 0; }
   bool owes_client() const { return !answered() || !out_.empty() || (!in_.empty() && !session_.quitting); }
-  bool idle() const { return window_.empty() && !window_.in_mid_command() && jobs_.empty(); }
+  bool idle() const {
+    return window_.empty() && !window_.in_mid_command() && jobs_.empty() && session_.outbox.empty();
+  }
   bool output_full() const;
   void send();
   void on_end_of_input();

@@ -85,6 +85,8 @@ void Server::collect(metrics::Page& page) const {
   counter("unknown", "Writes that ended as UNKNOWN.", shared_.unknown);
   counter("wrong_passwords", "Failed attempts to authenticate.", shared_.wrong_passwords);
   counter("protocol_errors", "Connections closed for malformed input.", shared_.protocol_errors);
+  counter("cut_off_subscribers", "Connections closed because they had missed messages.",
+          shared_.cut_off_subscribers);
 
   std::vector<tessera_stats> stats;
   for (const Worker& worker : workers_) stats.push_back(worker.stats());

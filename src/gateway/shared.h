@@ -8,6 +8,7 @@
 #include "gateway/execute/unsettled.h"
 #include "gateway/guard/guard.h"
 #include "gateway/memory.h"
+#include "gateway/pubsub/audience.h"
 #include "gateway/script/cache.h"
 #include "verbs/env.h"
 
@@ -43,6 +44,7 @@ struct Shared {
   ScriptCache scripts;
   UnsettledKeys unsettled;
   CloseWatch closes;
+  Audience audience;
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};
@@ -54,6 +56,7 @@ struct Shared {
   std::atomic<uint64_t> unknown = 0;
   std::atomic<uint64_t> wrong_passwords = 0;
   std::atomic<uint64_t> protocol_errors = 0;
+  std::atomic<uint64_t> cut_off_subscribers = 0;
 };
 
 }  // namespace tessera::gateway

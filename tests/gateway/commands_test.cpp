@@ -183,7 +183,7 @@ TEST_F(Commands, HelloSwitchesTheProtocol) {
 
 TEST_F(Commands, WhatClientsProbeForLeavesTheConnectionOpen) {
   for (const std::string probe : {"CLIENT MAINT_NOTIFICATIONS ON", "SENTINEL MASTERS", "CLUSTER NODES",
-                                  "SUBSCRIBE c", "CONFIG SET save 1", "GET"}) {
+                                  "XREAD STREAMS s 0", "CONFIG SET save 1", "GET"}) {
     EXPECT_THAT(redis(probe), is_error("ERR")) << probe;
   }
   EXPECT_THAT(redis("INFO"),

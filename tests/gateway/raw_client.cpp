@@ -65,7 +65,7 @@ std::string RawClient::reply() {
   }
   std::string whole = take(received_.find("\r\n", taken_) + 2 - taken_);
   const char type = whole[0];
-  if (type != '$' && type != '*' && type != '%' && type != '~') return whole;
+  if (type != '$' && type != '*' && type != '>' && type != '%' && type != '~') return whole;
   const int count = std::stoi(whole.substr(1));
   if (type == '$') return count < 0 ? whole : whole + take(count + 2);
   for (int i = 0; i < (type == '%' ? 2 * count : count); ++i) whole += reply();

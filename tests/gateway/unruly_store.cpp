@@ -95,7 +95,7 @@ Pending copy_of(const tessera_request& request) {
 bool writes(const Pending& pending) {
   if (!pending.steps.empty()) return pending.request.transaction != nullptr || writes(pending.steps[0]);
   const uint32_t op = pending.request.op;
-  return op != TESSERA_GET && op != TESSERA_SCAN && op != TESSERA_SYNC;
+  return op != TESSERA_GET && op != TESSERA_SCAN && op != TESSERA_SYNC && op < TESSERA_WATCH;
 }
 
 struct Data {
@@ -155,6 +155,16 @@ struct Data {
       result.cursor = loss_mark;
     }
     return result;
+  }
+
+  // Nobody ever hears anything.
+  static tessera_result notice(const Pending& pending) {
+    const tessera_status failure = pending.touches("doubt:") ? TESSERA_UNKNOWN : TESSERA_UNAVAILABLE;
+    return {.tag = pending.request.tag,
+            .status = pending.times_out() || pending.touches("doubt:") ? failure : TESSERA_OK,
+            .repeated = 1,
+            .value = c_bytes("position"),
+            .message = "as scripted"};
   }
 
   bool holds(const Pending& pending) {
@@ -260,6 +270,8 @@ struct Data {
       return each.second.expires_at_ms != 0 && each.second.expires_at_ms <= earliest_ms;
     });
     if (pending.request.op == TESSERA_SYNC) return sync(pending);
+    if (pending.request.op >= TESSERA_WATCH && pending.request.op <= TESSERA_SUBSCRIBERS)
+      return notice(pending);
     if (!writes(pending)) return pending.steps.empty() ? run_on_key(pending) : transact(pending);
     const bool is_late = doubts_writes || (pending.request.op == TESSERA_PUT && pending.touches("late:"));
     std::map<std::string, std::optional<Stored>> before;
@@ -392,7 +404,9 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   if (request->op == TESSERA_DELETE && pending.touches("freeze:")) client->data->freeze();
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
   if (pending.times_out() && !pending.touches("cut:")) due += request->timeout_ms * 1ms;
-  if (pending.touches("slow:")) due += 100ms;
+  const bool waits = request->op == TESSERA_WATCH ||
+                     (request->op == TESSERA_LISTEN && (request->count & TESSERA_AT_ONCE) == 0);
+  if (waits || pending.touches("slow:")) due += 100ms;
   for (const auto& [when, earlier] : client->pending) {
     if (pending.steps.empty() && earlier.key == pending.key && writes(earlier) && writes(pending))
       due = std::max(due, when);

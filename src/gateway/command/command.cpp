@@ -3,6 +3,8 @@
 #include <array>
 #include <unordered_map>
 
+#include "gateway/blocking/commands.h"
+#include "gateway/pubsub/commands.h"
 #include "words/text.h"
 
 namespace tessera::gateway {
@@ -40,9 +42,9 @@ Args keys_of_script(Args args) {
 const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
-    for (const auto family :
-         {string_commands(), collection_commands(), move_commands(), expiry_commands(), keyspace_commands(),
-          multi_commands(), script_commands(), once_commands(), handshake_commands()}) {
+    for (const auto family : {string_commands(), collection_commands(), move_commands(), expiry_commands(),
+                              keyspace_commands(), multi_commands(), script_commands(), once_commands(),
+                              handshake_commands(), pubsub_commands(), blocking_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;

@@ -97,7 +97,10 @@ void echo(Args args, Session& /*session*/, Reply& reply) { reply.bulk(args[0]); 
 
 void ping(Args args, Session& session, Reply& reply) {
   if (args.size() > 1) throw wrong_arity("ping");
-  args.empty() ? reply.status("PONG") : echo(args, session, reply);
+  if (!session.only_listens()) return args.empty() ? reply.status("PONG") : echo(args, session, reply);
+  reply.array(2);
+  reply.bulk("pong");
+  reply.bulk(args.empty() ? "" : args[0]);
 }
 
 void quit(Args /*args*/, Session& session, Reply& reply) {
@@ -111,6 +114,7 @@ void reset(Args /*args*/, Session& session, Reply& reply) {
   session.name.clear();
   session.other_database = session.never_resends = false;
   session.multi.clear();
+  session.subscriptions.clear();
   reply.status("RESET");
 }
 

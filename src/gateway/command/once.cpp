@@ -1,6 +1,7 @@
 // ONCE, which gives another command a request id.
 #include <array>
 
+#include "gateway/blocking/commands.h"
 #include "gateway/command/command.h"
 #include "words/text.h"
 
@@ -31,6 +32,8 @@ const Command& resolve(const Envelope& envelope, bool in_multi) {
   if (command.name == "exec") return command;
   if (in_multi) throw Refusal("ERR ONCE goes around EXEC, and not around a command inside MULTI");
   if (!command.on_keys() && !command.is_script()) throw Refusal(kNotForOnce);
+  // Its first try that found nothing would use the id up.
+  if (blocks(command)) throw Refusal("ERR ONCE takes no blocking command");
   // One key remembers the id, so all must change together.
   check_key_count(command.keys_in(envelope.words.from(1)));
   return command;

@@ -1,6 +1,7 @@
 #include "gateway/execute/backend.h"
 
 #include "format/own_request.h"
+#include "gateway/blocking/lines.h"
 #include "gateway/resp/reply.h"
 
 namespace tessera::gateway {
@@ -56,7 +57,8 @@ Backend::Backend(net::Loop& loop, Client client)
     : loop_(loop),
       client_(std::move(client)),
       poll_(loop, [this] { poll(); }),
-      watch_(loop.watch(client_.fd(), [this] { poll_.at_turn_end(); })) {}
+      watch_(loop.watch(client_.fd(), [this] { poll_.at_turn_end(); })),
+      pop_lines_(std::make_unique<PopLines>(*this)) {}
 
 Backend::~Backend() = default;
 
@@ -75,6 +77,14 @@ tessera_status Backend::submit(tessera_request& request, Waiter& waiter) {
   const tessera_status status = client_.submit(request);
   if (status == TESSERA_OK) scanned_keys_ += waiter.scanned_keys_ = scanned_keys;
   return status;
+}
+
+Task<tessera_result> Backend::ask(tessera_request request) {
+  Asking asking;
+  if (const tessera_status status = submit(request, asking); status != TESSERA_OK)
+    co_return tessera_result{.status = status, .message = client_.last_error()};
+  co_await asking;
+  co_return asking.result;
 }
 
 void Backend::poll() {

@@ -24,6 +24,20 @@ class Waiter {
   uint32_t scanned_keys_ = 0;
 };
 
+// A coroutine that waits for one result.
+struct Asking final : Waiter, std::suspend_always {
+  std::coroutine_handle<> asker;
+  tessera_result result{};
+
+  void await_suspend(std::coroutine_handle<> waiting) { asker = waiting; }
+  void on_result(const tessera_result& arrived) override {
+    result = arrived;
+    asker.resume();
+  }
+};
+
+class PopLines;
+
 class Backend {
  public:
   // A connection's place among those that have found the client busy.
@@ -36,6 +50,10 @@ class Backend {
 
   // Everything submitted in one turn leaves as one batch. Unless this returns TESSERA_OK, no result follows.
   tessera_status submit(tessera_request& request, Waiter& waiter);
+  // The same for a coroutine, to which a refusal is a result too. Its bytes last until the caller next waits.
+  Task<tessera_result> ask(tessera_request request);
+  // For work that outlasts its connection.
+  void spawn(Task<> task) { tasks_.spawn(std::move(task)); }
   // Until it is unlinked, it is woken whenever results have made room, in its order and before their owners.
   void line_up(Place& place) { line_.push_back(place); }
   // Keeps the key in `unsettled` until this client's unknown writes of it can no longer be applied.
@@ -52,6 +70,7 @@ class Backend {
     if (round_trip() > 0ns) best_probe_ = std::min(best_probe_.value_or(took), round_trip());
   }
 
+  PopLines& pop_lines() { return *pop_lines_; }
   Env& env() const { return loop_; }
   const Client& client() const { return client_; }
 
@@ -70,6 +89,8 @@ class Backend {
   List<Place> line_;
   std::map<std::string, std::unique_ptr<Settling>> settling_;
   std::unique_ptr<net::Watch> watch_;
+  std::unique_ptr<PopLines> pop_lines_;
+  Scope tasks_;
 };
 
 }  // namespace tessera::gateway

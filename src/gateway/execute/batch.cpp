@@ -59,11 +59,16 @@ void Batch::begin(Session& session, Form form) {
 }
 
 void Batch::retire(Output& out) {
-  out.take(replies_);
+  if (posts_.empty()) {
+    out.take(replies_);
+  } else {
+    session_->outbox.add(posts_.take(), std::exchange(replies_, {}));
+  }
   replies_charge_ = {};
 }
 
 void Batch::drop_replies() {
+  posts_.keep_first(0);
   std::exchange(replies_, {});
   replies_charge_.set(0);
 }
@@ -144,6 +149,7 @@ tessera_action Batch::run(Cells::Items items) {
   changed_key_.reset();
   if (form_ == Form::kExec) session_->scripts.begin_run();
   replies_.clear();
+  posts_.keep_first(0);
   is_aborted_ = has_lost_watch(items);
   if (is_aborted_) {
     Reply(replies_, session_->protocol).null_array();
@@ -180,6 +186,7 @@ void Batch::run_commands(Cells::Items items) {
   // The replies to a write that has been applied must not fail. They are smaller than its commands.
   Reply reply(replies_, session_->protocol, room_, way_ == Way::kBlind ? nullptr : &replies_charge_);
   if (form_ == Form::kExec) reply.array(footprint_.parts().size());
+  session_->batch_posts = &posts_;
   session_->interpreter.renew_budget();
   for (const auto& [call, keys] : footprint_.parts()) {
     if (form_ == Form::kOneKey && call.command->on_each_key()) {
@@ -243,6 +250,8 @@ void Batch::finish(const tessera_result& result, size_t room) {
   const bool declined = status_ == TESSERA_CONFLICT && (changed_key_ || result.entry_count != 0);
   repeated_ = declined || (status_ == TESSERA_OK && way_ == Way::kFunction && result.repeated != 0);
   Reply reply(replies_, session_->protocol);
+  // Nobody knows whether the run that made them is the one that was stored.
+  if (failed(status_) || repeated_) posts_.keep_first(0);
   if (failed(status_)) {
     gave_up_ = TESSERA_OK;
     replies_.clear();

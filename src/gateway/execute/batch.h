@@ -5,6 +5,7 @@
 
 #include "gateway/command/footprint.h"
 #include "gateway/guard/guard.h"
+#include "gateway/pubsub/posts.h"
 #include "gateway/resp/output.h"
 
 namespace tessera::gateway {
@@ -45,7 +46,8 @@ class Batch {
   // Whether no transaction could hold its command's keys, and the command does as well on each by itself.
   bool may_go_key_by_key() const;
   Bytes replies() const { return replies_; }
-  // Moves the replies to the output, whose owner counts their memory from then on.
+  // Moves the replies to the output, whose owner counts their memory from then on. If the commands have
+  // published, the replies go by way of the session's outbox.
   void retire(Output& out);
   void drop_replies();
 
@@ -90,6 +92,7 @@ class Batch {
   bool is_aborted_ = false;        // A watched key has been written.
   uint32_t gave_up_ = TESSERA_OK;  // Why it ended without replies. `replies_` then has the error.
   std::optional<Bytes> changed_key_;
+  Posts posts_;
 
   uint32_t status_ = TESSERA_OK;
   bool repeated_ = false;

@@ -8,17 +8,6 @@ namespace {
 // With a long timeout, a request for a lost key fails well before it.
 constexpr Duration kSlowFailure = 500ms;
 
-struct Asking final : Waiter, std::suspend_always {
-  std::coroutine_handle<> asker;
-  tessera_result result{};
-
-  void await_suspend(std::coroutine_handle<> waiting) { asker = waiting; }
-  void on_result(const tessera_result& arrived) override {
-    result = arrived;
-    asker.resume();
-  }
-};
-
 }  // namespace
 
 tessera_status Channel::submit(tessera_request& request, Waiter& waiter, const Footprint* footprint) {

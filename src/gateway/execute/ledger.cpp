@@ -64,7 +64,8 @@ Ledger::Admission Ledger::admit(const Footprint& footprint, Time first_tried_at)
 
 Ledger::Admission Ledger::admit(const tessera_request& read, Time first_tried_at) {
   if (read.op == TESSERA_SCAN && flush_) return turn_.admit_flush();
-  if (read.op == TESSERA_SCAN || read.op == TESSERA_SYNC) return Admission::kGranted;
+  const bool is_on_channel = read.op == TESSERA_SUBSCRIBE || read.op == TESSERA_SUBSCRIBERS;
+  if (read.op == TESSERA_SCAN || read.op == TESSERA_SYNC || is_on_channel) return Admission::kGranted;
   TESSERA_CHECK(read.op == TESSERA_GET || read.op == TESSERA_MARK, "a write came without its footprint");
   return turn_.admit(false, first_tried_at,
                      [&] { return UnsettledKeys::Keys{UnsettledKeys::key_of(view_of(read.key))}; });

@@ -192,7 +192,7 @@ void Window::put_off(Operation& operation) {
 void Window::retire(Output& out) {
   woken_at_ = session_.channel.env().now();
   for (; !queue_.empty(); queue_.pop_front()) {
-    if (out.size() >= kOutputBytes) return;
+    if (out.size() >= kOutputBytes || !session_.outbox.empty()) return;
     Operation& operation = *queue_.front();
     if (operation.put_off) {
       if (out.size() < kScantBytes || !session_.memory.is_short()) read_again(operation);

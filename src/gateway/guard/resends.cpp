@@ -5,6 +5,7 @@
 #include <span>
 #include <unordered_map>
 
+#include "gateway/blocking/commands.h"
 #include "gateway/command/command_list.h"
 #include "gateway/guard/uptake.h"
 
@@ -19,7 +20,8 @@ constexpr size_t kMaxReceivedWrites = kMaxTrailWrites / 16 * 15;
 }  // namespace
 
 void Fingerprint::add(const Call& call) {
-  if (!call.command->has(Command::kWrites)) return;
+  // All the workers of a queue send the same blocking pop, and one that stops has seldom timed out.
+  if (!call.command->has(Command::kWrites) || blocks(*call.command)) return;
   writes = true;
   accumulates |= call.command->accumulates(call.args);
   const auto mix = [this](Bytes word) {

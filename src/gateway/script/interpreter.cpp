@@ -7,6 +7,7 @@
 #include "gateway/script/globals.h"
 #include "gateway/script/standard.h"
 #include "gateway/script/values.h"
+#include "gateway/session.h"
 #include "words/text.h"
 
 namespace tessera::gateway {
@@ -128,6 +129,7 @@ void Interpreter::run(const Invocation& invocation, Reply& reply) {
   protocol_ = Protocol::kResp2;
   settings_ = {.dice = seeds_.next()};
   Cells::Contents before = invocation.cells.contents();
+  const size_t earlier_posts = invocation.session.batch_posts->size();
   bool raised = false;
   std::string error;
   in_sandbox([&](lua_State* state) {
@@ -139,7 +141,10 @@ void Interpreter::run(const Invocation& invocation, Reply& reply) {
   });
   if (!error.empty()) throw Refusal(error);
   // Every error of the gateway's says that its command was not applied.
-  if (raised) invocation.cells.restore(std::move(before));
+  if (raised) {
+    invocation.cells.restore(std::move(before));
+    invocation.session.batch_posts->keep_first(earlier_posts);
+  }
   trim();
 }
 
