@@ -20,3 +20,5 @@ needs the answer to the one before. To claim before the last publish, or to appl
 **Tests.** The script `slow-link-waits`, which is expected to fail. `TheHomeDiesOnASlowLink` holds six writers to 5 s.
 
 Seed 83009617 at `4c95e1e7` looks like the two seeds. With no fault, a log of 8 KiB and a slow keeper, an update ended 10.09 s after it was first offered. It had waited through a move and two rehashes, and for the log. It was not traced further.
+
+Seed 3000000147 at `157f7294` is of that kind too, and was traced. Five clients shared a log of 64 units, in which most frames count as large, and single writes waited for up to 1.3 s. Backups and resizes paused the shard four times. A function on five keys needs about ten frames, and each waited for a chunk of its own as if it had just arrived, since a reservation goes by the time since its client's last chunk. It passed its deadline of 10 s, and was not applied. Ranking reservations by the transaction's age has not been tried.

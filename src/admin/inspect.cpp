@@ -463,7 +463,8 @@ class Inspection {
     shard.paused = !shard.serving;
     shard.changing = overtaken_.contains(view.shard) || (!view.active && !view.read_from.empty());
     shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
-                  !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
+                  next_group_has_votes(view, alive) && !half_read_.contains(view.shard) &&
+                  !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose_servers, status_.geometry.m) &&
                   std::cmp_greater_equal(shard.can_lose, racks_to_survive(spec_, shard.group)) &&
                   !unsettled_.contains(view.shard);

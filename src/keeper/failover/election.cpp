@@ -231,6 +231,15 @@ int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>
   return can_lose(view, view.voters, alive);
 }
 
+bool next_group_has_votes(const View& view, const std::function<bool(uint32_t member)>& alive) {
+  if (voting_group(view) == view.spec.shard_groups[view.shard] || TESSERA_MUTANT(next_group_needs_no_votes))
+    return true;
+  View moved = view;
+  moved.copies.clear();
+  const std::vector<Voter> voters = hand_out_votes(moved, find_electorate(moved, {}), false);
+  return Tally(voters, alive).is_unanimous() && count_votes(voters) >= view.geometry().least_votes();
+}
+
 bool may_return(const View& view, uint32_t member) {
   const Member* found = view.member(member);
   return found != nullptr && !found->up && !view.is_displaced(*found);

@@ -26,6 +26,10 @@ void pass_on_votes(const View& before, bool spread, const std::set<std::string>&
 // that are alive are no quorum now.
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive);
 
+// The votes follow the home, which a failover may hand to the shard's next group at any moment. This tells
+// whether that group could fill them with members that are alive. It is true of a shard that is not moving.
+bool next_group_has_votes(const View& view, const std::function<bool(uint32_t member)>& alive);
+
 // Whether that member has a vote, or is still needed to confirm that it has given its vote up.
 bool votes(const View& view, uint32_t member);
 

@@ -38,6 +38,28 @@ void a_group_that_has_grown_is_cut_off(Stage& stage) {
   for (ServerProcess* server : group) server->machine.resume();
 }
 
+// The shard's data is safe and its voters are all up. But once its home is in the other group, one more crash
+// there would take most of its votes.
+void a_shard_is_bound_for_a_group_that_lacks_a_server(Stage& stage) {
+  stage.put_some();
+  std::vector<ServerProcess*> group;
+  for (int i = 0; i < 3; ++i) group.push_back(&stage.add_server({.group = 1}));
+  stage.edit([&](Spec& spec) {
+    for (const ServerProcess* server : group) spec.servers.push_back(server->role);
+    spec.shard_groups = {1, 0};
+  });
+  ServerProcess& dead = *group.back();
+  stage.await("the view has the group", [&] { return stage.view().member_at(dead.role.address) != nullptr; });
+  dead.kill();
+  stage.world.run_for(2s);
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(status.serving && !status.whole, "status does not allow a second crash");
+  dead.start();
+  stage.await_whole();
+  stage.home().kill();
+  stage.until_failover();
+}
+
 void a_restart_follows_one_whose_blocks_are_missing(Stage& stage) {
   stage.put_some();
   stage.until_folded();
@@ -183,6 +205,10 @@ std::vector<Story> verdict_stories() {
        a_group_that_has_grown_is_cut_off,
        {.servers = 3, .shards = 2},
        {"believe_old_view"}},
+      {"AShardIsBoundForAGroupThatLacksAServer",
+       a_shard_is_bound_for_a_group_that_lacks_a_server,
+       {.k = 1, .servers = 3, .shards = 2},
+       {"next_group_needs_no_votes"}},
       {"ARestartFollowsOneWhoseBlocksAreMissing",
        a_restart_follows_one_whose_blocks_are_missing,
        {.k = 3, .m = 2, .fold_age_ms = 10},
