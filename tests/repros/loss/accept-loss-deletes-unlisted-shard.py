@@ -8,8 +8,14 @@ out. accept-loss lists some segments of shard 0, and nothing of shard 1. On 7f6d
 what the command can reach (src/cli/admin_commands.cpp:93), but all that it stores is a count for the
 whole cluster (:102). Each keeper then gives up what it cannot reach itself: here
 src/upkeep/worker.cpp:77 drops the index of shard 1, with every key.
+
+The command first waits until shard 1 has ended its transactions. So it is paused while the route is up for
+that, and stores the list once the route is down again. The keepers meet both its edits without group 1.
 """
 
+import signal
+import subprocess
+import sys
 import time
 
 from lib.byhand import ByHand, ip
@@ -37,7 +43,6 @@ with ByHand(servers=5, shards=2, apart=True, fold_age_ms=200) as cluster:
             if not CONTROL
         ]
 
-    route("add")
     status = cluster.status()
     for node in [
         cluster.node_at(s["address"])
@@ -47,7 +52,24 @@ with ByHand(servers=5, shards=2, apart=True, fold_age_ms=200) as cluster:
         cluster.kill(node), cluster.boot(node)
     time.sleep(3)
     print("before accept-loss:", tally(before := census(cluster, "get", "k", KEYS, SIZE, 1000)))
-    print(must(cluster, "accept-loss", yes=True, timeout_s=30))
+    if before.count("=") < KEYS * 0.6:
+        sys.exit("the keys of shard 1 are not all among the readable")
+    route("add")
+    time.sleep(3)
+    command = cluster.start("accept-loss", yes=True, timeout_s=30, stdout=subprocess.PIPE)
+    command.stdout.readline()  # The list has been made.
+    time.sleep(3)
+    if command.poll() is None:
+        command.send_signal(signal.SIGSTOP)
+        route("del")
+        time.sleep(5)
+        route("add")
+        time.sleep(3)
+        command.send_signal(signal.SIGCONT)
+    print(said := command.communicate()[0])
+    if command.returncode:
+        sys.exit(f"accept-loss exited with {command.returncode}: {said}")
+    time.sleep(3)
     route("del")
     time.sleep(3)
     must(cluster, "wait", timeout_s=20)
