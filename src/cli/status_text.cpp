@@ -298,6 +298,11 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
     rows.push_back({"Snapshot", unsafe});
   const std::string losses = losses_text(status);
   if (losses.empty()) return table(rows);
+  const auto is_given_up = [](const ShardStatus& shard) {
+    return !shard.has_new_losses() && (!shard.has_losses() || shard.losses_settled < shard.losses_accepted);
+  };
+  if (std::ranges::all_of(status.shards, is_given_up))
+    return table(rows) + "\nUnreadable:\n" + losses + "That loss is accepted. `tessera restore` ends it.\n";
   return table(rows) + "\nUnreadable:\n" + losses +
          "If the servers are only paused or cut off, it all returns with them. If not, see `tessera "
          "accept-loss` and `tessera restore`.\n";

@@ -76,7 +76,8 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
       was_denied_ = true;
       last_error_ = prefix_ + place.key +
                     " in etcd was not written with this secret; check secret_file and " +
-                    "etcd_prefix, or for a cluster of an earlier release, see the changelog's upgrade steps";
+                    "etcd_prefix. If etcd is a copy from before a change of secret, add the line `accept "
+                    "OLD` to the secret file";
       co_return std::nullopt;
     }
   }
