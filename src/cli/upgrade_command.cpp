@@ -34,13 +34,21 @@ void list(const OldPrograms& old) {
 
 void upgrade(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
-  const uint32_t level = admin.spec().level;
+  const Spec spec = admin.spec();
+  const uint32_t level = spec.level;
   if (level < kLatestLevel) {
     OldPrograms old;
     admin.run([&](Operator& each) { return find_old_programs(each, old); });
     list(old);
     if (!old.none() && !options.force)
       fail(kNotApplied, "restart those programs with this release, or fence them with --force");
+    // Until then a cold start goes by a note of the first backup, which an outage can keep from being stored.
+    if (spec.other_keys == OtherKeys::kUndeclared && !spec.archiving.archivers.empty() &&
+        !covers(spec.archiving.prefixes, {""})) {
+      fail(kNotApplied,
+           "first say what the keys that are not archived are after a power cut, with `tessera archive "
+           "--other-keys absent` or `--other-keys backup`");
+    }
   }
   if (options.check) {
     std::cout << fmt::format("The cluster has format {}.\n", level);
