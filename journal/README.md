@@ -143,6 +143,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A cut with no waiting](a-cut-with-no-waiting.md)
 - [Which folder an archiver may write to](archivers-folder.md)
 - [One restore decides by the files](one-restore.md)
+- [A restore goes by a record of what was loaded](record-of-loads.md)
 
 ## The gateway
 

@@ -1,5 +1,7 @@
 #include "admin/restore_plan.h"
 
+#include <fmt/format.h>
+
 namespace tessera::recovery {
 namespace {
 
@@ -8,16 +10,11 @@ using Manner = Step::Manner;
 
 const Prefixes kEveryKey{""};
 
-constexpr const char* kBackupIsAhead =
-    "The backup is newer than the archive of some shard. --allow-older takes the archived keys from the "
-    "archive all the same, which keeps every synced write. --without-archive, in place of --archive, takes "
-    "them from the backup, which also brings deleted keys back";
-
-Plan refuse(std::string why) { return {{TESSERA_INVALID, "nothing was restored. " + std::move(why)}, {}}; }
+Plan refuse(std::string why) { return {{TESSERA_INVALID, "nothing was restored. " + std::move(why)}}; }
 
 Manner manner_of(const Order& order) { return order.overwrite ? Manner::kAll : Manner::kAbsentOrLost; }
 
-bool is_whole(const Order& order) { return !order.in_parts && !order.chooses; }
+bool is_whole(const Order& order) { return !order.in_parts() && !order.chooses; }
 
 // Whether the loss ends with this order, given the prefixes that the archive has brought back.
 bool ends_loss(const Situation& situation, const Order& order, const Prefixes& whole) {
@@ -62,12 +59,13 @@ Verdict check_after_a_refill(const Order& order) {
 
 // A backup's own date is no guide, since its output can take long after its instant. Nor do passes' numbers
 // rise through a power cut that sets the clocks back, but the terms of one cluster do.
-bool is_ahead(const archiver::Reach& backup, const Order& order, const Files& files) {
+bool is_ahead(const archiver::Reach& backup, const Files& files) {
   return std::ranges::all_of(files.archive, [&](const archiver::Reach& archive) {
     const HashSlice slice = archive.slice;
     const bool is_apart =
         slice.roots == backup.slice.roots && !slice.contains(backup.slice) && !backup.slice.contains(slice);
-    return is_apart || (backup.pass > archive.pass && (backup.term >= archive.term || !order.archive_is_own));
+    return is_apart ||
+           (backup.pass > archive.pass && (backup.term >= archive.term || !files.are_of_one_cluster));
   });
 }
 
@@ -82,26 +80,31 @@ Lead lead_of_backup(const Order& order, const Files& files) {
     };
     return std::ranges::all_of(files.archive, is_earlier) ? Lead::kAll : Lead::kNone;
   }
-  const size_t ahead = std::ranges::count_if(
-      files.backup, [&](const archiver::Reach& each) { return is_ahead(each, order, files); });
+  const size_t ahead =
+      std::ranges::count_if(files.backup, [&](const archiver::Reach& each) { return is_ahead(each, files); });
   return ahead == files.backup.size() ? Lead::kAll : ahead > 0 ? Lead::kSome : Lead::kNone;
+}
+
+// Whether the cluster holds all that this backup gives, and no value from anywhere else.
+bool holds_just(const Situation& situation, const Files& files, const Prefixes& left_out) {
+  const Loads& loads = situation.loads;
+  return loads.has_a_whole_backup(situation.loss) && !loads.follows_others &&
+         loads.last.backup == files.backup_id && loads.last.left_out == left_out;
 }
 
 // Whatever the cluster holds is from an earlier try, and is replaced.
 Plan plan_for_all(const Situation& situation, const Order& order, const Files& files) {
-  // Only a clock dates a scan, so only the operator lets it pass an archive that etcd vouches for.
-  const bool is_vouched_for = files.backup.empty() && order.archive_is_own && files.archived &&
-                              !situation.listed.empty() && covers(situation.listed, *files.archived);
-  const bool seems_newer = lead_of_backup(order, files) == Lead::kAll;
-  if (seems_newer && is_vouched_for && !order.allows_older) return refuse(kBackupIsAhead);
-  const bool backup_is_newer = seems_newer && !is_vouched_for;
+  const bool is_told = order.newer != Newer::kUntold;
+  const bool backup_is_newer =
+      is_told ? order.newer == Newer::kBackup : lead_of_backup(order, files) == Lead::kAll;
+  // Only the terms of one cluster order two files with no clock, and a wrong guess would lose synced writes.
+  if (backup_is_newer && order.archive && !files.are_of_one_cluster && !is_told) {
+    return refuse(
+        "The backup has a later date than the archive, but a clock may have been wrong. Say which is to give "
+        "the archived keys, with `--newer archive` or `--newer backup`");
+  }
   const bool takes_archive = order.archive && !backup_is_newer;
   const Prefixes whole = takes_archive ? files.archived.value_or(Prefixes()) : Prefixes();
-  if (order.finish && !order.backup && situation.holds_other_keys && !order.overwrite) {
-    return refuse(
-        "An earlier restore has left keys. After parts, name their backup, as in `tessera restore BACKUP "
-        "--finish`. To delete those keys, pass --overwrite");
-  }
   // Either etcd is older than the archive, or the prefix was dropped and a backup may be newer.
   const bool is_listed =
       situation.listed.empty() ? covers(whole, kEveryKey) : covers(situation.listed, whole);
@@ -113,15 +116,16 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
   }
 
   Plan plan;
-  if (order.backup)
+  if (order.backup) {
+    const bool is_there = order.finish && holds_just(situation, files, whole);
     plan.steps.push_back(
-        {Kind::kLoadBackup, order.finish ? Manner::kMissing : Manner::kUnseen, kEveryKey, whole});
+        {Kind::kLoadBackup, is_there ? Manner::kMissing : Manner::kUnseen, kEveryKey, whole});
+  }
   // A part cannot tell the keys of the other parts from those of an earlier try, so --finish does that.
-  if (order.in_parts) return plan;
+  if (order.in_parts()) return plan;
   // It comes second, because it can have later keys of a prefix that was being added.
   if (takes_archive) plan.steps.push_back({Kind::kLoadArchive, Manner::kUnseen});
-  plan.steps.push_back(
-      {.kind = Kind::kDeleteRest, .prefixes = order.backup || order.finish ? kEveryKey : whole});
+  plan.steps.push_back({Kind::kDeleteRest});
   if (order.archive && backup_is_newer && files.backup.empty())
     plan.steps.push_back({Kind::kAddArchivedIds, Manner::kLost});
   plan.steps.push_back(ends_loss(situation, order, whole) ? Step{Kind::kSettle}
@@ -135,7 +139,12 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
   Prefixes left_out = order.without_archive ? Prefixes() : situation.listed;
   if (order.archive && situation.stage == Stage::kSomeLost) {
     if (!order.allows_older && lead_of_backup(order, files) != Lead::kNone) {
-      return refuse(kBackupIsAhead);
+      return refuse(
+          "The backup is newer than the archive of some shard. --allow-older takes the archived keys from "
+          "the "
+          "archive all the same, which keeps every synced write. --without-archive, in place of --archive, "
+          "takes "
+          "them from the backup, which also brings deleted keys back");
     }
     // The archive has fallen behind with a prefix that has been dropped.
     const bool yields = (order.backup || !(order.finish || situation.others_are_absent)) &&
@@ -157,6 +166,43 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
   return plan;
 }
 
+// A command that names no backup lets no key be absent that an earlier one had yet to load. Nor does it open
+// the cluster with keys that it cannot check.
+std::optional<std::string> find_unfinished_backup(const Situation& situation, const Order& order,
+                                                  const Plan& plan) {
+  if (order.backup || order.without_backup) return std::nullopt;
+  const Loads& loads = situation.loads;
+  const bool has_begun = loads.has_begun_a_backup(situation.loss);
+  const bool is_owed = has_begun || (order.finish && loads.had_a_backup);
+  if (situation.stage == Stage::kAllLost) {
+    if (!is_owed && !situation.holds_other_keys) return std::nullopt;
+    return "An earlier restore has begun with a backup, so name that here too. After parts, that is `tessera "
+           "restore BACKUP --finish`. To delete its keys, pass --without-backup";
+  }
+  if (!is_owed || !plan.has(Kind::kSettle) || loads.has_a_whole_backup(situation.loss)) return std::nullopt;
+  std::vector<std::string> missing;
+  for (uint32_t part = 0; has_begun && loads.last.parts > 1 && part < loads.last.parts; ++part) {
+    if (std::ranges::count(loads.done, part) == 0)
+      missing.push_back(fmt::format("{}/{}", part + 1, loads.last.parts));
+  }
+  return fmt::format(
+      "{}. Restore that with --keep-existing. To let its keys be absent, pass --without-backup",
+      missing.empty()
+          ? "A backup's restore has begun, and has not ended since the last loss"
+          : fmt::format("The backup that was last begun lacks part {}", fmt::join(missing, ", ")));
+}
+
+std::optional<Load> load_of(const Situation& situation, const Order& order, const Files& files,
+                            const Plan& plan) {
+  if (order.chooses) return std::nullopt;
+  if (const auto step = std::ranges::find(plan.steps, Kind::kLoadBackup, &Step::kind);
+      step != plan.steps.end())
+    return Load{situation.loss, files.backup_id, step->left_out, order.parts};
+  // It undoes what parts have loaded.
+  if (plan.has(Kind::kDeleteRest)) return Load{situation.loss};
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool awaits_archive(const Situation& situation) {
@@ -164,9 +210,10 @@ bool awaits_archive(const Situation& situation) {
 }
 
 Verdict check_order(const Situation& situation, const Order& order) {
-  if (order.in_parts && !order.backup) return {TESSERA_INVALID, "--part needs a backup at one instant"};
+  if (order.in_parts() && !order.backup) return {TESSERA_INVALID, "--part needs a backup at one instant"};
   if (order.chooses && order.backup && order.archive)
     return {TESSERA_INVALID, "--key and --prefix take a backup or an archive, and not both"};
+  if (order.without_backup && order.backup) return {TESSERA_INVALID, "--without-backup takes no backup"};
   if (situation.stage == Stage::kEnding && is_whole(order)) return {};
   if (would_undo_deletes(situation, order)) {
     return {TESSERA_CONFLICT,
@@ -178,8 +225,11 @@ Verdict check_order(const Situation& situation, const Order& order) {
   if (order.backup && order.finish && situation.stage != Stage::kAllLost) {
     return {TESSERA_CONFLICT,
             "nothing was changed, because keys serve, and the backup would bring back those that have been "
-            "deleted since its parts. If all the parts are done, run this without the backup's name"};
+            "deleted since its parts. After parts, run this without the backup's name. If you have run none, "
+            "pass --keep-existing in place of --finish"};
   }
+  if (order.newer != Newer::kUntold && (!order.backup || situation.stage != Stage::kAllLost))
+    return {TESSERA_INVALID, "--newer needs a backup, and a cluster that has lost every key"};
   if (situation.stage == Stage::kRefilled) return check_after_a_refill(order);
   if (situation.stage == Stage::kAllLost && order.chooses) {
     return {TESSERA_CONFLICT,
@@ -197,7 +247,7 @@ Verdict check_order(const Situation& situation, const Order& order) {
 
 Plan plan_restore(const Situation& situation, const Order& order, const Files& files) {
   if (Verdict verdict = check_order(situation, order); verdict.status != TESSERA_OK)
-    return {std::move(verdict), {}};
+    return {std::move(verdict)};
   if (situation.stage == Stage::kEnding && is_whole(order)) return {{}, {{Kind::kSettle}}};
   if (awaits_archive(situation) && order.archive && !files.archived && !order.chooses && !order.finish &&
       !order.allows_torn && (order.backup || !situation.others_are_absent)) {
@@ -205,10 +255,13 @@ Plan plan_restore(const Situation& situation, const Order& order, const Files& f
         "These files of 0.4.0 do not name their prefixes, so a backup might bring deleted keys back. List "
         "them with `tessera archive --no-wait`, or pass --allow-torn");
   }
-  if (situation.stage == Stage::kAllLost) return plan_for_all(situation, order, files);
-  const bool is_open = situation.stage == Stage::kSomeLost || situation.stage == Stage::kRefilled;
-  if (is_open && (order.backup || order.finish || awaits_archive(situation)))
-    return plan_for_some(situation, order, files);
+  if (awaits_archive(situation) || (situation.stage == Stage::kRefilled && (order.backup || order.finish))) {
+    Plan plan = (situation.stage == Stage::kAllLost ? plan_for_all : plan_for_some)(situation, order, files);
+    if (plan.verdict.status != TESSERA_OK) return plan;
+    if (const auto unfinished = find_unfinished_backup(situation, order, plan)) return refuse(*unfinished);
+    plan.load = load_of(situation, order, files, plan);
+    return plan;
+  }
   if (!order.backup) return {{}, {{Kind::kLoadArchive, manner_of(order)}}};
   const Prefixes left_out = follows_a_loss(situation, order) ? situation.listed : Prefixes();
   return {{}, {{Kind::kLoadBackup, manner_of(order), kEveryKey, left_out}}};

@@ -1,9 +1,10 @@
 // Decides what a restore does: which source gives which keys, and when the loss ends. It goes by the
-// command, the files and the spec alone, so a repeat after an interruption decides the same.
+// command, the files, the spec and the record of earlier loads alone.
 #pragma once
 
 #include <optional>
 
+#include "admin/loads.h"
 #include "archive/snapshot.h"
 #include "client/store.h"
 #include "format/archiving.h"
@@ -22,13 +23,18 @@ enum class Stage : uint8_t {
 
 struct Situation {
   Stage stage = Stage::kNoLoss;
+  uint64_t loss = 0;
+  Loads loads;                     // Since the last loss that has ended.
   Prefixes listed;                 // That the spec archives.
   std::optional<Prefixes> refill;  // See Spec::refill. It can be of an earlier loss that is still open.
   bool others_are_absent = false;  // See OtherKeys.
-  bool holds_other_keys = false;   // Beyond the archive's, from parts or an earlier try.
+  bool holds_other_keys = false;   // Beyond the archive's. It stands in for `loads` if etcd has lost those.
   bool has_had_a_loss = false;
   bool is_made_for_restore = false;  // See Spec::starts_lost.
 };
+
+// Which file the operator says is newer.
+enum class Newer : uint8_t { kUntold, kBackup, kArchive };
 
 // The words of `tessera restore`. A cold start has only `archive`, and perhaps `finish`.
 struct Order {
@@ -36,22 +42,28 @@ struct Order {
   bool archive = false;
   bool finish = false;  // No further restore follows. With a backup, its parts have come first.
   bool without_archive = false;
-  bool in_parts = false;
+  bool without_backup = false;  // Although one has been begun.
+  uint32_t parts = 1;
   bool chooses = false;  // It names keys or prefixes.
   bool overwrite = false;
   bool keep_existing = false;
   bool of_the_past = false;
   bool allows_torn = false;
   bool allows_older = false;
+  Newer newer = Newer::kUntold;
   bool archive_is_own = false;
+
+  bool in_parts() const { return parts > 1; }
 };
 
 struct Files {
+  uint64_t backup_id = 0;
   std::vector<archiver::Reach> backup;  // A scan has none, and only the cluster's time at its start.
   int64_t scan_began_ms = 0;
   std::vector<archiver::Reach> archive;
   // The archive has every key of these. Files of 0.4.0 may not tell.
   std::optional<Prefixes> archived;
+  bool are_of_one_cluster = false;  // A scan does not tell, nor does a backup of 0.4.0.
 };
 
 struct Step {
@@ -84,6 +96,7 @@ struct Step {
 struct Plan {
   Verdict verdict;  // A refusal has no steps.
   std::vector<Step> steps;
+  std::optional<Load> load;  // For the record.
 
   bool has(Step::Kind kind) const { return std::ranges::count(steps, kind, &Step::kind) != 0; }
 };

@@ -50,6 +50,8 @@ struct Snapshot {
   bool was_backed_up = false;                            // One of the disks says so of the cluster.
   std::map<uint32_t, std::optional<Prefixes>> prefixes;  // Of the shards' bases, by their hashes.
   Archiving archiving;                                   // Of a backup's cluster.
+  uint64_t cluster_id = 0;                               // Of a backup's cluster too, if it tells.
+  uint64_t backup_id = 0;
 
   // Fills in `cut`. It throws a Refusal if that is torn, and the wish does not allow it.
   void cut_transactions(Decided decided, const Wish& wish);

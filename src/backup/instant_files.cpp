@@ -22,6 +22,7 @@ struct ListedShard {
 
 struct Listing {
   Manifest manifest;
+  uint64_t cluster_id = 0;
   archiver::Decided decided;
   std::vector<ListedShard> shards;
   Archiving archiving;
@@ -55,7 +56,7 @@ Listing list_file(archiver::Disk& disk, const std::string& file) {
   std::vector<char> buffer;
   const Bytes bytes = read_payload(disk, places.back(), buffer);
   if (bytes.size() % sizeof(TakenShard) != sizeof(Manifest)) throw Refusal(file + " has a damaged manifest");
-  Listing listing{load<Manifest>(bytes.data())};
+  Listing listing{load<Manifest>(bytes.data()), places.back().header.number};
   for (size_t at = sizeof(Manifest); at < bytes.size(); at += sizeof(TakenShard)) {
     const auto taken = load<TakenShard>(&bytes[at]);
     listing.shards.push_back(
@@ -94,8 +95,8 @@ Writer& InstantWriter::file_of(ShardId shard) {
   return files_.try_emplace(shard, path, unix_ms(), false, kInstantFormat).first->second;
 }
 
-void InstantWriter::commit(const Manifest& manifest, std::span<const TakenShard> shards,
-                           const Archiving& archiving) {
+void InstantWriter::commit(const Manifest& manifest, std::span<const TakenShard> shards, const Spec& spec) {
+  const Archiving& archiving = spec.archiving;
   const std::string note = archive::encode(archiving, kTaggedLevel);
   for (auto& [id, file] : files_) {
     if (!archiving.archivers.empty()) file.append(archiver::sealed({}, note), note);
@@ -103,7 +104,8 @@ void InstantWriter::commit(const Manifest& manifest, std::span<const TakenShard>
     for (const TakenShard& shard : shards) {
       if (!folder_ || shard.slice.shard == id) payload += bytes_of(shard);
     }
-    file.append(archiver::sealed({.mark = BatchHeader::kManifest}, payload), payload);
+    const BatchHeader header{.number = spec.geometry.cluster_id, .mark = BatchHeader::kManifest};
+    file.append(archiver::sealed(header, payload), payload);
     file.commit();
   }
 }
@@ -143,7 +145,9 @@ archiver::Snapshot read_instant(archiver::Disk& disk, std::span<const std::strin
     throw Refusal("the backup lacks a shard, or has one twice; name the files of all its parts");
 
   archiver::Snapshot snapshot{.time_ms = static_cast<uint64_t>(listings[0].manifest.taken_at_ms),
-                              .archiving = listings[0].archiving};
+                              .archiving = listings[0].archiving,
+                              .cluster_id = listings[0].cluster_id,
+                              .backup_id = listings[0].manifest.backup};
   for (const ListedShard& shard : shards) {
     archiver::Reach& reach = snapshot.reaches.emplace_back(archiver::Reach{shard.slice});
     for (const Place& place : shard.batches) {

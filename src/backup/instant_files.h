@@ -23,8 +23,7 @@ class InstantWriter {
   void append(ShardId shard, const archiver::BatchHeader& header, Bytes payload) {
     file_of(shard).append(header, payload);
   }
-  void commit(const Manifest& manifest, std::span<const archiver::TakenShard> shards,
-              const Archiving& archiving);
+  void commit(const Manifest& manifest, std::span<const archiver::TakenShard> shards, const Spec& spec);
   uint64_t bytes() const;
 
  private:

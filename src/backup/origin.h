@@ -27,6 +27,9 @@ class Origin {
   // What happened to it at time_ms().
   const char* event() const { return scan_ ? "begun" : archive_ ? "last added to" : "taken"; }
   int64_t time_ms() const { return time_ms_; }
+  // These two are of a backup.
+  uint64_t id() const { return scan_ ? scan_->header().id : snapshot_.value().snapshot().backup_id; }
+  uint64_t cluster_id() const { return snapshot_ ? snapshot_->snapshot().cluster_id : 0; }  // 0 is unknown.
   // A scan has none.
   std::vector<archiver::Reach> reaches() const {
     return snapshot_ ? snapshot_->snapshot().reaches : std::vector<archiver::Reach>();

@@ -88,7 +88,7 @@ class Taking {
       }
     }
     refuse_lost_fates();
-    files_.commit({collector.order().backup, taken_at_ms_}, collector.taken(), any_view().spec.archiving);
+    files_.commit({collector.order().backup, taken_at_ms_}, collector.taken(), any_view().spec);
     return Taken{collector.keys(), !collector.has_changes(), files_.bytes()};
   }
 

@@ -84,9 +84,17 @@ std::string Admin::read_note(const std::string& key) {
   return value_of(*entries);
 }
 
+void Admin::edit_note(const std::string& key, const std::function<std::string(const std::string&)>& change) {
+  for (std::string stored = read_note(key);;) {
+    const std::string value = change(stored);
+    if (value == stored || loop_.run(coordinator_.commit(key, value, stored))) return;
+    const std::string tried = std::exchange(stored, read_note(key));
+    if (stored == tried) fail(kUnavailable, "etcd did not store " + key + ". Run this again");
+  }
+}
+
 void Admin::write_note(const std::string& key, const std::string& value) {
-  if (!loop_.run(coordinator_.commit(key, value, read_note(key))) && read_note(key) != value)
-    fail(kUnavailable, "etcd did not store " + key + ". Run this again");
+  edit_note(key, [&](const std::string& /*stored*/) { return value; });
 }
 
 void Admin::recover_etcd(Assurances assurances) {

@@ -34,7 +34,8 @@ class Admin {
   Verdict try_edit(const SpecEdit& change);  // It does not end the command.
   // Of a key in etcd. The empty value stands for an absent one.
   std::string read_note(const std::string& key);
-  // It commits over the value that it has read, so that a put which is delayed cannot undo a later one.
+  // These commit over the value that they have read, so that a put which is delayed cannot undo a later one.
+  void edit_note(const std::string& key, const std::function<std::string(const std::string&)>& change);
   void write_note(const std::string& key, const std::string& value);
   // Makes until() wait for the spec that is in etcd now, if etcd answers.
   void await_stored_spec();

@@ -8,6 +8,7 @@ namespace {
 // The names of notes in etcd. None may be the start of another.
 constexpr const char* kDropped = "archiver-dropped";
 constexpr const char* kHeard = "change-heard";
+constexpr const char* kLoads = "loads";
 
 std::string key_of(Admin& admin, const std::string& name) {
   return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/" + name;
@@ -26,6 +27,13 @@ int64_t require_time(Admin& admin) {
   if (const ClusterStatus status = admin.look(); !status.shards.empty()) return status.now_ms;
   if (const std::optional<int64_t> now_ms = admin.cluster_ms()) return *now_ms;
   fail(kNotApplied, "nothing was changed, because no server tells the time. Start the servers first");
+}
+
+recovery::Loads open_loads(const std::string& note, const Spec& spec) {
+  if (note.empty()) return {};
+  const auto loads = archive::decode<recovery::Loads>(note);
+  if (!loads) fail(kNotApplied, "a later release has begun this restore, and must end it");
+  return loads->last.loss > spec.losses_settled ? *loads : recovery::Loads();
 }
 
 }  // namespace
@@ -66,6 +74,18 @@ void let_undeclared_keys_await_backup(Admin& admin) {
   const Spec spec = admin.spec();
   if (spec.other_keys == OtherKeys::kUndeclared && !spec.archiving.archivers.empty())
     admin.write_note(backed_up_key(spec.geometry.cluster_id), "yes");
+}
+
+recovery::Loads read_loads(Admin& admin) {
+  return open_loads(admin.read_note(key_of(admin, kLoads)), admin.spec());
+}
+
+void edit_loads(Admin& admin, const std::function<void(recovery::Loads&)>& change) {
+  admin.edit_note(key_of(admin, kLoads), [&](const std::string& note) {
+    recovery::Loads loads = open_loads(note, admin.spec());
+    change(loads);
+    return archive::encode(loads, kTaggedLevel);
+  });
 }
 
 }  // namespace tessera::cli

@@ -1,6 +1,7 @@
-// What etcd holds about the archive beside the spec.
+// What etcd holds about the archive and restores, beside the spec.
 #pragma once
 
+#include "admin/loads.h"
 #include "cli/admin.h"
 
 namespace tessera::cli {
@@ -17,5 +18,9 @@ uint64_t archiver_dropped_at(Admin& admin);
 OtherKeys other_keys_of(Admin& admin, bool archive_has_note = false);
 // Keeps a spec with no choice from letting the keys that are not archived be absent.
 void let_undeclared_keys_await_backup(Admin& admin);
+
+// Those of losses that have ended are left out.
+recovery::Loads read_loads(Admin& admin);
+void edit_loads(Admin& admin, const std::function<void(recovery::Loads&)>& change);
 
 }  // namespace tessera::cli

@@ -210,7 +210,11 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
     throw std::runtime_error("an operator has taken over");
   situation.others_are_absent = other_keys_of(admin, source.snapshot().was_backed_up) == OtherKeys::kAbsent;
   const recovery::Plan plan =
-      plan_restore(situation, {.archive = true, .finish = settings_.no_backup, .archive_is_own = true},
+      plan_restore(situation,
+                   {.archive = true,
+                    .finish = settings_.no_backup,
+                    .without_backup = settings_.no_backup,
+                    .archive_is_own = true},
                    {.archived = source.snapshot().whole_prefixes({situation.listed})});
   if (plan.verdict.status != TESSERA_OK) throw std::runtime_error(plan.verdict.message);
   backup::StepTaker taker(

@@ -3,6 +3,7 @@
 #include "admin/accept_loss.h"
 #include "backup/crew.h"
 #include "backup/failure.h"
+#include "cli/archive_notes.h"
 #include "cli/progress.h"
 
 namespace tessera::cli {
@@ -87,6 +88,8 @@ recovery::Situation situation_of(const OpenLoss& loss, Admin* admin) {
     return loss.took_all ? Stage::kAllLost : Stage::kSomeLost;
   };
   return {.stage = stage(),
+          .loss = loss.number,
+          .loads = admin != nullptr ? read_loads(*admin) : recovery::Loads(),
           .listed = spec.archiving.prefixes,
           .refill = spec.refill.loss != 0 ? std::optional(spec.refill.prefixes) : std::nullopt,
           .has_had_a_loss = loss.last_number != 0,

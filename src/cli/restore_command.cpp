@@ -12,6 +12,7 @@
 namespace tessera::backup {
 namespace {
 
+using recovery::Newer;
 using recovery::Stage;
 using recovery::Step;
 
@@ -25,6 +26,8 @@ struct Flags : BulkFlags {
   bool allow_older = false;
   bool allow_torn = false;
   bool without_archive = false;
+  bool without_backup = false;
+  std::string newer;
   std::vector<std::string> keys;
   std::vector<std::string> prefixes;
   std::string at;
@@ -104,8 +107,7 @@ class Restoration {
   // Either source may be null.
   Restoration(const Flags& flags, Origin* backup, Origin* archive)
       : flags_(flags), backup_(backup), archive_(archive), loss_(cli::await_open_loss(config_)) {
-    // Parts may run on machines that do not know etcd.
-    const bool needs_etcd = flags.is_whole() || (archive != nullptr && !loss_.took_all);
+    const bool needs_etcd = !flags.chooses() || (archive != nullptr && !loss_.took_all);
     if (loss_.number != 0 && (needs_etcd || !config_.etcd.empty()))
       admin_.emplace(keeper::require_config_with_etcd());
     situation_ = cli::situation_of(loss_, admin_ ? &*admin_ : nullptr);
@@ -129,13 +131,17 @@ class Restoration {
             .archive = archive_ != nullptr,
             .finish = flags_.finish,
             .without_archive = flags_.without_archive,
-            .in_parts = flags_.part.count > 1,
+            .without_backup = flags_.without_backup,
+            .parts = flags_.part.count,
             .chooses = flags_.chooses(),
             .overwrite = flags_.overwrite,
             .keep_existing = flags_.keep_existing,
             .of_the_past = !flags_.at.empty(),
             .allows_torn = flags_.allow_torn,
             .allows_older = flags_.allow_older,
+            .newer = flags_.newer.empty()       ? Newer::kUntold
+                     : flags_.newer == "backup" ? Newer::kBackup
+                                                : Newer::kArchive,
             .archive_is_own = archive_ != nullptr && archive_->is_archive_of(loss_.spec.geometry.cluster_id)};
   }
 
@@ -152,7 +158,8 @@ class Restoration {
   }
 
   bool holds_other_keys(const recovery::Files& files) const {
-    if (situation_.stage != Stage::kAllLost || !flags_.finish || backup_ != nullptr) return false;
+    if (situation_.stage != Stage::kAllLost || !flags_.finish || backup_ != nullptr || flags_.without_backup)
+      return false;
     const Prefixes archived = files.archived.value_or(Prefixes());
     bool has_found = false;
     sweep(settings_for(Step::Manner::kUnseen, config_.client, loss_), "", Sweep::kAllKeys, [&](Bytes key) {
@@ -170,6 +177,8 @@ class Restoration {
       archiver::Wish wish = wish_of(flags_);
       if (archive_ != nullptr) wish.until_ms = UINT64_MAX;
       backup_->verify(wish, flags_.part, flags_.threads);
+      files.backup_id = backup_->id();
+      files.are_of_one_cluster = archive_ != nullptr && archive_->is_archive_of(backup_->cluster_id());
       files.backup = backup_->reaches();
       files.scan_began_ms = backup_->time_ms();
       guesses.push_back(backup_->archiving().prefixes);
@@ -215,9 +224,12 @@ class Restoration {
                                                                                       : nullptr;
     };
     const StepTaker::Job job{
-        config_, flags_.threads, source_of(backup_, {Step::Kind::kLoadBackup}),
+        config_,
+        flags_.threads,
+        source_of(backup_, {Step::Kind::kLoadBackup}),
         source_of(archive_, {Step::Kind::kLoadArchive, Step::Kind::kAddArchivedIds}),
-        !flags_.keep_existing && flags_.is_whole() && (flags_.overwrite || flags_.archives.empty())};
+        !flags_.keep_existing && flags_.is_whole() && (flags_.overwrite || flags_.archives.empty()),
+        flags_.part.index};
     StepTaker taker(job, loss_);
     Restored chosen;
     const Restored& tally = flags_.chooses() ? chosen : taker.tally();
@@ -327,6 +339,12 @@ void tessera::cli::add_restore_command(CLI::App& app) {
       ->type_name("ARCHIVER")
       ->allow_extra_args(false)
       ->excludes("--without-archive", "--check");
+  command.add_flag("--without-backup", flags->without_backup,
+                   "After a loss, give up a backup whose restore has been begun");
+  command
+      .add_option("--newer", flags->newer, "After a loss of every key, which source gives the archived keys")
+      ->check(CLI::IsMember({"backup", "archive"}))
+      ->needs("--archive");
   command.add_option("--key", flags->keys, "Restore only this key")
       ->allow_extra_args(false)
       ->excludes("--part");

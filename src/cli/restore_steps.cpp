@@ -2,6 +2,7 @@
 
 #include "backup/failure.h"
 #include "backup/filtered_source.h"
+#include "cli/archive_notes.h"
 
 namespace tessera::backup {
 namespace {
@@ -39,11 +40,11 @@ ClientSettings settings_for(Manner manner, ClientSettings settings, const cli::O
 }
 
 void StepTaker::take(const recovery::Plan& plan) {
+  if (plan.load) note([&](recovery::Loads& loads) { loads.begin(*plan.load); });
   const ClientSettings unseen = settings_for(Manner::kUnseen, job_.config.client, loss_);
-  if (const auto step = std::ranges::find(plan.steps, Kind::kDeleteRest, &Step::kind);
-      step != plan.steps.end()) {
+  if (plan.has(Kind::kDeleteRest)) {
     sweep(unseen, "", Sweep::kAllKeys, [&](Bytes key) {
-      if (step->has(key)) rest_.emplace(key);
+      rest_.emplace(key);
       return false;
     });
   }
@@ -51,6 +52,7 @@ void StepTaker::take(const recovery::Plan& plan) {
     switch (step.kind) {
       case Kind::kLoadBackup:
         load(step, *job_.backup);
+        if (plan.load) note([&](recovery::Loads& loads) { loads.end(*plan.load, job_.part); });
         break;
       case Kind::kLoadArchive:
         load(step, *job_.archive);
@@ -88,6 +90,11 @@ void StepTaker::load(const Step& step, Source& source) {
   };
   FilteredSource share(source, passes, replaces);
   restore(client, share, job_.threads, replaces || step.manner == Manner::kAll, loss_.number != 0, tally_);
+}
+
+void StepTaker::note(const std::function<void(recovery::Loads&)>& change) const {
+  cli::Admin admin(job_.config);
+  cli::edit_loads(admin, change);
 }
 
 void StepTaker::add_ids(const Step& step) {

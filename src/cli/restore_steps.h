@@ -17,6 +17,7 @@ class StepTaker {
     Source* archive = nullptr;
     // Deleted keys forget their request ids too, as in a rollback.
     bool sweeps_ids = false;
+    uint32_t part = 0;
   };
 
   StepTaker(Job job, const cli::OpenLoss& loss) : job_(std::move(job)), loss_(loss) {}
@@ -28,6 +29,7 @@ class StepTaker {
 
  private:
   void load(const recovery::Step& step, Source& source);
+  void note(const std::function<void(recovery::Loads&)>& change) const;
   void add_ids(const recovery::Step& step);
 
   Job job_;

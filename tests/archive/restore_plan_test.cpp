@@ -162,14 +162,14 @@ class Search {
                         .archive = bit(1),
                         .finish = bit(2),
                         .without_archive = !has_archive,
-                        .in_parts = bit(3),
+                        .parts = bit(3) ? 2U : 1U,
                         .chooses = bit(4),
                         .keep_existing = true,
                         .allows_older = true,
                         .archive_is_own = !world.etcd.is_made_for_restore};
       if ((order.backup && world.backup == kNone) || (order.archive && !has_archive) ||
-          (order.finish ? order.in_parts || order.chooses : !order.backup && !order.archive) ||
-          (order.chooses && (order.in_parts || !recovery::awaits_archive({.stage = world.stage}))))
+          (order.finish ? order.in_parts() || order.chooses : !order.backup && !order.archive) ||
+          (order.chooses && (order.in_parts() || !recovery::awaits_archive({.stage = world.stage}))))
         continue;
       carry_out(world, order);
     }
@@ -185,7 +185,7 @@ class Search {
         .is_made_for_restore = world.etcd.is_made_for_restore};
     // Without a loss, an operator may take keys back on purpose.
     if (!situation.has_had_a_loss) return;
-    Files files{.backup = {{.pass = world.backup_is_newer ? 3U : 1U}}};
+    Files files{.backup = {{.pass = world.backup_is_newer ? 3U : 1U}}, .are_of_one_cluster = true};
     if (order.archive) {
       files.archive = {{.pass = 2}};
       files.archived = kChoices[world.archive_prefixes];
@@ -195,7 +195,7 @@ class Search {
     const bool follows_parts_that_serve = order.finish && world.stage != Stage::kAllLost;
     if (order.backup && follows_parts_that_serve && plan.has(Kind::kLoadBackup))
       complain(name_of(order), "a key that was deleted since the parts may return");
-    if (names_all && !follows_parts_that_serve && !order.in_parts && !order.chooses &&
+    if (names_all && !follows_parts_that_serve && !order.in_parts() && !order.chooses &&
         recovery::awaits_archive(situation) && !plan.has(Kind::kSettle))
       complain(name_of(order), "the loss does not end");
 
@@ -275,7 +275,7 @@ class Search {
 
   static std::string name_of(const Order& order) {
     return fmt::format("restore{}{}{}{}{}", order.backup ? " BACKUP" : "", order.archive ? " ARCHIVE" : "",
-                       order.finish ? " --finish" : "", order.in_parts ? " --part" : "",
+                       order.finish ? " --finish" : "", order.in_parts() ? " --part" : "",
                        order.chooses ? " --key" : "");
   }
 
@@ -298,15 +298,19 @@ TEST(RestorePlan, LosesNoSyncedWriteAndBringsNoDeletedKeyBack) { expect_no_wrong
 TEST(RestorePlan, KeepsThoseRulesWhereOtherKeysAreAbsent) { expect_no_wrong("a", true); }
 TEST(RestorePlan, KeepsThoseRulesForAKeyOfNoPrefix) { expect_no_wrong("c", false); }
 
-Plan plan_for_both(Stage stage, Files files, bool archive_is_own = true) {
+Plan plan_for_both(Stage stage, Files files, bool are_of_one_cluster = true, Newer newer = Newer::kUntold) {
   files.archived = {"a"};
-  return plan_restore({.stage = stage, .listed = {"a"}},
-                      {.backup = true, .archive = true, .archive_is_own = archive_is_own}, files);
+  files.are_of_one_cluster = are_of_one_cluster && !files.backup.empty();
+  return plan_restore({.stage = stage, .listed = {"a"}}, {.backup = true, .archive = true, .newer = newer},
+                      files);
 }
 
 TEST(RestorePlan, TakesABackupForNewerOnlyIfItIsAheadInEveryShard) {
-  const auto takes_archive = [](const Files& files, bool archive_is_own = true) {
-    return plan_for_both(Stage::kAllLost, files, archive_is_own).has(Kind::kLoadArchive);
+  const auto takes_archive = [](const Files& files, bool are_of_one_cluster = true,
+                                Newer newer = Newer::kUntold) {
+    const Plan plan = plan_for_both(Stage::kAllLost, files, are_of_one_cluster, newer);
+    EXPECT_EQ(plan.verdict.message, "");
+    return plan.has(Kind::kLoadArchive);
   };
   const HashSlice first{2, 0, ShardId{0}};
   const HashSlice second{2, 0, ShardId{1}};
@@ -316,14 +320,16 @@ TEST(RestorePlan, TakesABackupForNewerOnlyIfItIsAheadInEveryShard) {
   // A late date proves nothing, except for a scan, which has no other.
   EXPECT_TRUE(takes_archive(
       {.backup = {{first, 5, 99}, {second, 5, 199}}, .scan_began_ms = 900, .archive = archive}));
-  EXPECT_FALSE(takes_archive({.scan_began_ms = 900, .archive = archive}, false));
-  EXPECT_TRUE(takes_archive({.scan_began_ms = 150, .archive = archive}, false));
-  EXPECT_THAT(plan_for_both(Stage::kAllLost, {.scan_began_ms = 900, .archive = archive}).verdict.message,
-              testing::HasSubstr("--allow-older"));
-  // The clocks were ahead under an earlier keeper. Another cluster counts its terms anew.
+  EXPECT_TRUE(takes_archive({.scan_began_ms = 150, .archive = archive}));
+  // The clocks were ahead under an earlier keeper.
   const Files earlier_term{.backup = {{first, 4, 900}, {second, 4, 900}}, .archive = archive};
   EXPECT_TRUE(takes_archive(earlier_term));
-  EXPECT_FALSE(takes_archive(earlier_term, false));
+  // A scan has no terms, and another cluster counts them anew.
+  for (const Files& dated : {Files{.scan_began_ms = 900, .archive = archive}, earlier_term}) {
+    EXPECT_THAT(plan_for_both(Stage::kAllLost, dated, false).verdict.message, testing::HasSubstr("--newer"));
+    EXPECT_TRUE(takes_archive(dated, false, Newer::kArchive));
+    EXPECT_FALSE(takes_archive(dated, false, Newer::kBackup));
+  }
   // The first shard has been split since the backup.
   EXPECT_TRUE(
       takes_archive({.backup = {{first, 5, 101}, {second, 5, 201}},

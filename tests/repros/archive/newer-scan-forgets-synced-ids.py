@@ -3,13 +3,13 @@
 """A synced write outlasts a power cut, "and so does its request id" (docs/archive.md).
 
 A purchase is synced. The archivers then stop, and a backup is taken with --scan. Power and etcd are lost. In
-a new cluster the operator restores the backup and then the archive, and the purchase is sent again. In the
+a new cluster the operator restores both, takes the backup for newer, and the purchase is sent again. In the
 control the archivers stay up.
 """
 
 import time
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import ARCHIVERS, Archived, beside
 from lib.harness import CONTROL, isolate, verdict
 
 isolate()
@@ -25,7 +25,7 @@ with Archived(shards=2) as cluster:
     cluster.must("backup", backup, "--scan")
     time.sleep(3)
     cluster.lose_etcd_too()
-    cluster.restore_both(backup)
+    cluster.must("restore", backup, *beside(), *["--newer=backup"] * (not CONTROL))
     cluster.archive("inventory:")
     cluster.must(*PURCHASE)
     gems = cluster.run("get", "inventory:ann:gems").stdout.decode()

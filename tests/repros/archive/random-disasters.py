@@ -57,7 +57,7 @@ class Operator:
         if self.run(*words)[0]:
             self.fail(f"{words[0]} was refused")
 
-    def restore(self, *words: object) -> None:
+    def restore(self, *words: object) -> str:
         """It may be killed, and is then run again."""
         if self.dice.random() < 0.4:
             first = self.cluster.start("restore", *words)
@@ -65,12 +65,16 @@ class Operator:
             first.kill()
             self.counts["killed restores"] += first.wait() < 0
         code, said = self.run("restore", *words)
+        if code and "--newer" in said:  # The backup is of a former cluster, and the clocks are right.
+            words = *words, "--newer=backup"
+            code, said = self.run("restore", *words)
         if code and "--allow-torn" in said:
             self.counts["demands for --allow-torn"] += 1
             code, said = self.run("restore", *words, "--allow-torn")
         # A killed try or a cold start may have ended the loss. If it is open, the model's check meets it.
         if code and "nothing awaits" not in said and "no key awaits" not in said:
             self.fail("a restore was refused")
+        return said
 
     def choose_prefixes(self, prefixes: list[str]) -> None:
         chosen = ["--all"] if prefixes == [""] else [f"--prefix={prefix}" for prefix in prefixes]
@@ -86,12 +90,16 @@ class Operator:
     def restore_all(self) -> None:
         archive = beside(self.copies())
         if not self.backup.exists():
-            return self.restore("--finish", *archive)
-        if self.dice.random() < 0.7:
-            return self.restore(self.backup, *archive)
+            self.restore("--finish", *archive)
+        elif self.dice.random() < 0.7:
+            self.restore(self.backup, *archive)
+        else:
+            self.restore_parts(archive)
+
+    def restore_parts(self, archive: list[str]) -> None:
         for part in self.dice.sample(["1/2", "2/2"], 2):
-            self.restore(self.backup, "--keep-existing", "--part", part, *archive)
-        self.restore("--finish", *archive)
+            said = self.restore(self.backup, "--keep-existing", "--part", part, *archive)
+        self.restore(*[self.backup] * ("BACKUP --finish" in said), "--finish", *archive)
 
     def restore_the_other_keys(self) -> None:
         self.restore(*([self.backup, "--keep-existing"] if self.backup.exists() else ["--finish"]))

@@ -3,7 +3,8 @@
 
 The servers' clocks are an hour ahead when a backup is taken. After a power cut they are right, a cold start
 and the backup bring the keys back, and a purchase is synced. After a second power cut the operator restores
-the backup with the archive. In the control the clocks are always right.
+the backup with the archive. In the control the clocks are always right. --scan takes a scan. With
+--new-cluster the second power cut takes etcd too.
 """
 
 import sys
@@ -41,11 +42,14 @@ with Fast(shards=2) as cluster:
     for node in ARCHIVERS:
         cluster.kill(node)
         del cluster.processes[node]
-    cluster.cut_power()
-    cluster.accept_loss()
+    if "--new-cluster" in sys.argv:
+        cluster.lose_etcd_too()
+    else:
+        cluster.cut_power()
+        cluster.accept_loss()
     done = cluster.run("restore", backup, *beside(cluster.dir / node for node in ARCHIVERS))
     print(done.returncode, done.stdout.decode(), done.stderr.decode()[-400:])
-    if b"--allow-older" in done.stderr:
-        cluster.must("restore", backup, *beside(cluster.dir / node for node in ARCHIVERS), "--allow-older")
+    if b"--newer" in done.stderr:
+        cluster.must("restore", backup, *beside(cluster.dir / node for node in ARCHIVERS), "--newer=archive")
     value = cluster.run("get", "inventory:ann").stdout.decode()
 verdict(value == "sword", f"the synced sword is now {value!r}")

@@ -1,0 +1,44 @@
+# A restore goes by a record of what was loaded
+
+## The problem
+
+[One restore](one-restore.md) decided from the command, the spec and the files alone. But a restore in parts is several commands, so `--finish` had to guess from the cluster's keys what had come before it. Each fix of that guess bred another case. These were open, and each script failed before this change:
+
+| script | what happened |
+|---|---|
+| `bare-finish-forgets-parts` | Parts had left every key to the archive. A bare `--finish --without-archive` found no key, and made 50 of 50 absent. |
+| `finish-keeps-a-wrong-backups-values` | After all parts of a wrong backup and one of the right one, 26 of 50 keys kept wrong values. |
+| `finish-passes-a-forgotten-part` | While keys served, a forgotten part made 23 of 50 keys absent. The fix before this one caused it, by sending the operator to the bare `--finish`. |
+| `slow-clocks-make-a-backup-newer --new-cluster` | A backup from under fast clocks beat the archive, and a synced write was lost. Only scans were suspected, but a backup at one instant did it too. |
+
+## Options
+
+| option | outcome |
+|---|---|
+| `--finish` compares or rewrites every value | It is right with no record, but one machine then does all the work again. It cannot be done while keys serve. It is kept for when the record proves nothing. |
+| A bare `--finish` always needs a flag | It does not find a forgotten part. |
+| The record is a key in the store | It would share the data's fate, but needs a name that no user has, in a shard that may be lost. |
+| **One note in etcd** | Chosen. Notes were rejected before, because one from before a power cut can be old. This one is written after the loss, and names it. |
+
+## The rules
+
+`admin/loads.h` is the record. A **load** is a loss's number, a backup's id, the prefixes that it leaves to the archive, and a count of parts. `StepTaker` notes it before the first write, and the part after the last. A load that differs starts the count again.
+
+- A command that names no backup does not end a loss for which one was begun, unless keys serve and all its parts are done. `--without-backup` is the operator's way out.
+- After a loss of everything, `BACKUP --finish` trusts the values that it finds only if this load is whole and was the only one. Otherwise it writes them all.
+- After a loss of everything the archive alone is refused too once a backup was begun, and otherwise deletes every other key. It used to open the cluster with whatever an earlier try had left.
+- A backup passes the archive by itself only if both are of one cluster, whose terms order them with no clock. A backup at one instant now holds its cluster's id for that. Otherwise the operator says `--newer`. `--allow-older` had answered that question, but is also given for a missing copy, and then chose silently.
+
+`restore_loads_test.cpp` runs every series of restores of two backups, with two losses and a stop after any write. Six twists of the record must each fail it.
+
+## What is left
+
+- If etcd loses the note in the middle of a restore, `BACKUP --finish` writes everything, which is right. A bare `--finish` then has only the earlier guess, and none while keys serve. Commands of 0.4.0 leave no note.
+- A restore of another backup that is still running during `--finish` is not fenced.
+- While keys serve, `--keep-existing` keeps the values of a wrong backup, which clients may have seen.
+
+## The undeclared choice
+
+A cluster that 0.4.0 began to archive forgets its first backup if etcd and every archiver are out from then until a power cut. Only the backup's own file is on a disk then, so a cold start cannot know.
+Refusing that backup would lose more than the bug does. Letting all undeclared keys wait would stop games that take no backups, which 0.4.0 brought back with no operator.
+So `tessera upgrade` now demands the choice, and the time before it stays open as `undeclared-cluster-forgets-a-backup`.
