@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """A home fails where the network is the limit. It needs eight idle cores, tc and nft.
 
-Ten servers and the keepers each have a limited link, under the main job. For each few seconds the script
-prints the Mbit/s on every link, by whom they are exchanged with. It ends with a line of JSON. TESSERA_BIN
-names the folder of the programs.
+The servers and the keepers each have a limited link, under the main job. For each few seconds the script
+prints the Mbit/s on every link, by whom they are exchanged with. It ends with a line of JSON, which compares
+layouts by memory, messages, latency and the speed of the rebuild. TESSERA_BIN names the programs' folder.
 """
 
 import argparse
 import json
+import statistics
 import subprocess
 import sys
 import time
@@ -48,7 +49,8 @@ class Meter:
             flows[sender, receiver] += entry["elem"]["counter"]["bytes"]
         return flows
 
-    def print_table(self, title: str) -> None:
+    def print_table(self, title: str) -> list[int]:
+        """Returns the mean and the most Mbit/s that the servers sent."""
         after, now = self.read(), time.time()
         flows, seconds = after - self.before, now - self.at
         self.before, self.at = after, now
@@ -61,6 +63,8 @@ class Meter:
                     for node in nodes
                 )
                 print(f"  {way + ' ' + role:12}" + "".join(f"{n * 8e-6 / seconds:9.0f}" for n in sums))
+        sent = [sum(n for ends, n in flows.items() if ends[0] == node) for node in self.cluster.servers]
+        return [round(n * 8e-6 / seconds) for n in (statistics.mean(sent), max(sent))]
 
 
 def describe(cluster: Narrow, status: Any) -> str:
@@ -72,41 +76,72 @@ def describe(cluster: Narrow, status: Any) -> str:
     )
 
 
+def watch_rebuild(cluster: Narrow, meter: Meter, seconds: int) -> dict[str, Any]:
+    """Call it at the fault. Cleaning also does away with lost blocks, and counts as rebuilding here."""
+    began = time.time()
+    left: dict[float, int] = {}
+    whole_after = None
+    sent = []
+    for end in (5, *range(10, seconds + 1, 15)):
+        while time.time() < began + end:
+            time.sleep(1)
+            status, now = cluster.status(), time.time() - began
+            if whole_after is None:
+                left[now] = status["to_move_bytes"]
+                whole_after = round(now) if status["whole"] and now > 3 else None
+        sent.append(meter.print_table(f"until {end} s"))
+        print(describe(cluster, status), flush=True)
+    lost = max(left.values())
+    return {
+        "sent_mbit_after": sent,
+        "lost_mb": round(lost / 1e6),
+        "rebuild_mb_per_s": round((lost - left[max(left)]) / max(left) / 1e6, 1),
+        "whole_after_s": whole_after,
+    }
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fault", choices=("kill", "silence", "none"), default="kill")
+    parser.add_argument("--servers", type=int, default=10, help="of all groups; each is a home")
+    parser.add_argument("--groups", type=int, default=1)
+    parser.add_argument("--code", default="8+1")
+    parser.add_argument("--shards", type=int, default=10)
     parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--rate", type=int, default=100_000, help="operations a second")
+    parser.add_argument("--clients", type=int, help="by default each has the main job's rate")
+    parser.add_argument("--places", type=int, help="makes the keys placed ones")
     parser.add_argument("--mbit", type=int, default=250, help="of each server's link")
     parser.add_argument("--keeper-mbit", type=int, default=250)
     parser.add_argument("--keepers", type=int, default=2)
     parser.add_argument("--warmup", type=int, default=30)
     parser.add_argument("--before", type=int, default=15, help="seconds before the fault")
     parser.add_argument("--after", type=int, default=55)
-    parser.add_argument(
-        "--rebuild-mib-per-s", type=int, default=0, help="shows what is not the rebuild's doing"
-    )
+    parser.add_argument("--tune", default="", help="flags of `tessera tune`, as in --tune='--link-mbit 250'")
     options = parser.parse_args()
     isolate()
-    with Narrow(options.keys, options.keepers) as cluster:
-        cluster.load_and_limit(options.mbit, options.keeper_mbit)
-        cluster.run("tune", rebuild_mib_per_s=options.rebuild_mib_per_s).check_returncode()
+    shape = {name: vars(options)[name] for name in ("keepers", "shards", "servers", "groups", "code")}
+    job = {name: vars(options)[name] for name in ("clients", "places") if vars(options)[name]}
+    figures: dict[str, Any] = {}
+    with Narrow(options.keys, homes=options.servers // options.groups, **shape) as cluster:
+        cluster.load_and_limit(options.mbit, options.keeper_mbit, **job)
+        cluster.run("tune", *options.tune.split()).check_returncode()
         victim = cluster.node_at(cluster.home())
 
         def story() -> float:
             meter = Meter(cluster)
             time.sleep(options.before)
-            meter.print_table("before")
-            print(describe(cluster, cluster.status()))
+            figures["sent_mbit_before"] = meter.print_table("before")
+            status = cluster.status()
+            print(describe(cluster, status))
+            figures["used_over_live"] = round(status["used_bytes"] / status["live_bytes"], 2)
             fault_at = time.time()
             {"kill": cluster.kill, "silence": cluster.silence, "none": str}[options.fault](victim)
-            for end in (5, *range(10, options.after + 1, 15)):
-                time.sleep(max(fault_at + end - time.time(), 0))
-                meter.print_table(f"until {end} s")
-                print(describe(cluster, cluster.status()), flush=True)
+            figures.update(watch_rebuild(cluster, meter, options.after))
             return fault_at
 
-        figures = cluster.run_job(options.rate, options.warmup, options.before + options.after, story)
+        seconds = options.before + options.after
+        figures |= cluster.run_job(options.rate, options.warmup, seconds, story, **job)
         logs = "".join((cluster.dir / f"{keeper}.log").read_text() for keeper in cluster.keepers)
         figures["keepers_benched"] = logs.count("leaves its shards")
     print(json.dumps(figures))

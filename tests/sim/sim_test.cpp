@@ -109,8 +109,9 @@ class Seeds : public testing::TestWithParam<std::tuple<size_t, uint64_t>> {};
 
 TEST_P(Seeds, Pass) {
   const auto [profile, part] = GetParam();
-  // A fleet's run takes ten times as long as the others.
-  const uint64_t seeds = profiles()[profile].name == "fleet" ? kSeedsPerPart / 3 : kSeedsPerPart;
+  // With many servers and shards a run takes ten times as long as the others.
+  const std::string_view name = profiles()[profile].name;
+  const uint64_t seeds = name == "fleet" || name == "wide" ? kSeedsPerPart / 3 : kSeedsPerPart;
   const Campaign campaign{
       .first_seed = (part * seeds) + 1, .last_seed = (part + 1) * seeds, .profile = &profiles()[profile]};
   const Findings findings = run_campaign(campaign);

@@ -112,6 +112,7 @@ Group group_of(const View& view) {
         {.member = up ? member->id : 0,
          .domain = domains.emplace(member != nullptr ? member->failure_domain() : rack, place).first->second,
          .place = place,
+         .name = checksum(server.address),
          .extents =
              extents_in(view.geometry(), member != nullptr ? member->region_bytes : server.memory_bytes),
          .slow = server.slow});

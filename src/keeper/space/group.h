@@ -12,6 +12,7 @@ struct Group {
     uint32_t member = 0;  // 0 unless it is up.
     uint32_t domain = 0;  // Servers with the same number fail together.
     uint32_t place = 0;   // Its position among the group's servers in the spec.
+    uint64_t name = 0;    // A hash of its address.
     uint64_t extents = 0;
     bool slow = false;        // Its link is.
     bool has_berths = false;  // It is not much smaller than the others. See berths.h.

@@ -39,7 +39,7 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
   others.erase(others.begin() + column);
   const std::span<const Column> rest(others.data(), others.size());
   const uint32_t source = segment.columns[column].member;
-  const auto suited = roles.suited_to(segment, column);
+  const auto suited = roles.suited_to_take(segment, column);
   auto target = pick_member(view, rest, free, suited);
   if (!target) return std::nullopt;
   const uint32_t there = crowding(view, rest, *target);
@@ -60,12 +60,16 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
                : std::nullopt;
   const uint64_t wanted = wanted_.contains(source) ? wanted_.at(source) : 0;
   if (there <= here && extents_.excess_blocks(source) + wanted > leaving) return target;
+  if (there != here) return there < here ? target : std::nullopt;
+  // After a loss the links have nothing to spare, and the roles will change again. A block then moves only so
+  // that no server fills long before the others.
+  if (has_loss_ && 2 * free.at(source) >= free.at(*target)) return std::nullopt;
   // Between equals, a margin keeps blocks from going back and forth.
-  const bool suits_better = std::ranges::count(suited, *target) > std::ranges::count(suited, source);
+  const bool suits_better =
+      !has_loss_ && std::ranges::count(suited, *target) > std::ranges::count(suited, source);
   const uint64_t margin =
       suits_better ? 0 : std::max<uint64_t>(extents_.extents_of(*target) / 16, 2 * shards_in_group(view)) + 2;
-  return there < here || (there == here && free.at(*target) > free.at(source) + margin) ? target
-                                                                                        : std::nullopt;
+  return free.at(*target) > free.at(source) + margin ? target : std::nullopt;
 }
 
 // The servers that have room may all hold a block of this segment, or share its racks. Blocks of other
@@ -125,6 +129,11 @@ Rebuilder::Free Rebuilder::queue_moves() {
   Free free = extents_.free_extents();
   const Roles roles(owner_.view());
   foreigners_ = members_of_other_groups(owner_.view());
+  const auto lacks_a_block = [&](const auto& entry) {
+    return count_up(owner_.view(), entry.second.segment) < std::ssize(entry.second.segment.columns);
+  };
+  has_loss_ = (group_of(owner_.view()).missing > 0 || std::ranges::any_of(segments_.all(), lacks_a_block)) &&
+              !TESSERA_MUTANT(moves_beside_a_rebuild);
   queue_.clear();
   Free leaving;
   Free wanted;

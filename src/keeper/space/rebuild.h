@@ -86,6 +86,7 @@ class Rebuilder {
   SegmentTable& segments_;
   Extents& extents_;
   std::vector<uint32_t> foreigners_;  // As of the last plan, which each new view renews.
+  bool has_loss_ = false;             // Likewise. A server is missing, or a block.
   Free wanted_;  // So many blocks should leave each of these full servers, to let more urgent ones in.
   std::vector<Block> queue_;  // The most urgent last.
   // One is copied while the other takes its extent or is entered in the tables.

@@ -20,8 +20,8 @@ class Narrow(ByHand):
     def __init__(
         self, keys: int, keepers: int = 2, shards: int = 10, round_trip_ms: int = 0, **others: Any
     ) -> None:
-        usual = {"servers": 10 * others.get("groups", 1), "memory": "2GiB", "homes": shards}
-        super().__init__(keepers=keepers, apart=True, code="8+1", shards=shards, **usual | others)
+        usual = {"servers": 10 * others.get("groups", 1), "memory": "2GiB", "homes": shards, "code": "8+1"}
+        super().__init__(keepers=keepers, apart=True, shards=shards, **usual | others)
         self.keys, self.round_trip_ms = keys, round_trip_ms
 
     def plug(self, node: str) -> None:
@@ -29,8 +29,8 @@ class Narrow(ByHand):
         if self.round_trip_ms and node in self.servers:
             self.lengthen(node)
 
-    def load_and_limit(self, mbit: int, keeper_mbit: int) -> None:
-        self.bench(keys=self.keys, clients=2, rate=1000, seconds=1)
+    def load_and_limit(self, mbit: int, keeper_mbit: int, **job: Any) -> None:
+        self.bench(**{"keys": self.keys, "clients": 2, "rate": 1000, "seconds": 1} | job)
         until(lambda: self.status()["live_bytes"] > 1200 * self.keys, 60, "the load is folded")
         for node in self.servers + self.keepers:
             rate = mbit if node in self.servers else keeper_mbit
@@ -65,9 +65,11 @@ class Narrow(ByHand):
         stats = (Path(f"/proc/{self.pids[n]}/stat").read_text().rpartition(")")[2].split() for n in nodes)
         return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
-    def run_job(self, rate: int, warmup: int, seconds: int, story: Callable[[], float]) -> dict[str, Any]:
+    def run_job(
+        self, rate: int, warmup: int, seconds: int, story: Callable[[], float], **others: Any
+    ) -> dict[str, Any]:
         """Runs the main job. `story` runs after the warm-up, and returns the time of its fault."""
-        job = {"keys": self.keys, "clients": max(rate // OPS_PER_CLIENT, 1), "rate": rate}
+        job = {"keys": self.keys, "clients": max(rate // OPS_PER_CLIENT, 1), "rate": rate} | others
         load = self.start_bench(**job, no_load=True, warmup=warmup, seconds=seconds, series=True)
         time.sleep(warmup)
         fault_at = story()
@@ -84,4 +86,5 @@ class Narrow(ByHand):
             "later_seconds": len(later),
             "longest_ms": round(result["max_us"] / 1000),
             "failed": result["failed"],
+            "messages_per_1000": round(1000 * result["per_op"]["messages"], 1),
         }

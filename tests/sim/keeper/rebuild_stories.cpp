@@ -59,6 +59,62 @@ void a_rebuild_ends_while_a_server_keeps_crashing(Stage& stage) {
   }
 }
 
+// ---- Where blocks lie ----
+
+using Blocks = std::map<std::tuple<ShardId, uint32_t, size_t>, const ServerProcess*>;  // Null if it is lost.
+
+Blocks blocks_of_all_shards(Stage& stage) {
+  Blocks blocks;
+  for (const auto& [shard, view] : stage.views()) {
+    ShardImage image(stage, view);
+    for (const Segment& segment : image.segments(view.copies.front())) {
+      for (size_t column = 0; column < segment.columns.size(); ++column)
+        blocks[{shard, segment.id, column}] = image.server(segment.columns[column].member);
+    }
+  }
+  return blocks;
+}
+
+Blocks fill_all_homes(Stage& stage) {
+  stage.edit([](Spec& spec) {
+    spec.tuning.homes = spec.servers.size();
+    spec.tuning.fold_age_ms = 50;
+  });
+  for (int second = 0; stage.count_homes() < stage.views().size(); ++second) {
+    expect(second < 60, "every shard gets a home of its own");
+    stage.world.run_for(1s);
+  }
+  stage.world.run_for(3s);
+  fill(stage, 200);
+  stage.world.run_for(1s);
+  return blocks_of_all_shards(stage);
+}
+
+void each_shard_keeps_to_its_servers(Stage& stage) {
+  std::map<ShardId, std::set<const ServerProcess*>> used;
+  for (const auto& [block, server] : fill_all_homes(stage)) used[std::get<0>(block)].insert(server);
+  for (const auto& [shard, servers] : used) {
+    expect(servers.size() == stage.view().geometry().columns() &&
+               servers.contains(&stage.server(stage.copy_servers(shard).front())),
+           "a shard's blocks lie on its home and on no more servers than they must");
+  }
+}
+
+// The heir should have parity now, but not at the price of moving any.
+void a_crash_moves_only_what_it_has_lost(Stage& stage) {
+  const Blocks before = fill_all_homes(stage);
+  ServerProcess& victim = stage.home();
+  victim.kill();
+  stage.world.run_for(3s);
+  const Blocks after = blocks_of_all_shards(stage);
+  for (const auto& [block, server] : before) {
+    const auto now = after.find(block);
+    if (now == after.end()) continue;
+    expect(server == &victim ? now->second != nullptr : now->second == server,
+           "a lost block is rebuilt, and any other stays");
+  }
+}
+
 // ---- What the links have to spare ----
 
 void a_rebuild_takes_what_the_links_spare(Stage& stage) {
@@ -499,6 +555,14 @@ std::vector<Story> rebuild_stories() {
   two_parities.m = 2;
   two_parities.servers = 5;
   return {
+      {"EachShardOfAWideGroupKeepsToItsServers",
+       each_shard_keeps_to_its_servers,
+       {.servers = 8, .slots = 256, .shards = 3},
+       {"no_stripe_sets"}},
+      {"ACrashMovesOnlyWhatItHasLost",
+       a_crash_moves_only_what_it_has_lost,
+       {.servers = 6, .slots = 256, .shards = 2},
+       {"moves_beside_a_rebuild"}},
       {"ARebuildTakesWhatTheLinksSpare",
        a_rebuild_takes_what_the_links_spare,
        large(512 * kKiB),

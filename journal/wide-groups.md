@@ -1,0 +1,39 @@
+# Wide groups, in which all servers share a crash
+
+**Problem.** Each source of a rebuild sends as many bytes as were lost, and decoding loads the same servers. In a group of ten at 8+1 that is nearly all nine survivors. A crash took their links from 57% used to 85%, and the rebuild made 1.5 to 1.8 MB/s on links of 250 Mbit/s. Even full links would have given only 9.7, so no pacing could mend it.
+
+A larger group was allowed, and collapsed after a crash. All new parity went to the few heirs, and the rebuilder moved old parity there too. Every shard also chose the same emptiest servers. A review measured that with a prototype, on 30 servers at 8+1 with links of 80 Mbit/s. Each row is one run or two.
+
+| layout | rebuild, MB/s | p99 before and after, ms | longest wait, s |
+|---|---|---|---|
+| Three groups | 1.8 | 33 and 266 | 4.8 |
+| One group | 3.0 | 39 and 1,430 | 10.1 |
+| The same, without the rule for heirs | 4.4 | 125 and 411 | 3.1 |
+| And with a fixed set of servers for each shard | 6.0, 5.8 | 30 and 96; 36 and 164 | 2.9, 3.1 |
+
+## How the sets are dealt
+
+The prototype took strides through the spec, which a new server changes wholly. I tried these in a model of 40 servers at 8+2. A rebuild goes at the pace of the survivor that is in most of the dead server's sets. That share is 1 in a group of ten, and at best 0.23.
+
+| deal, for 80 shards | sets with data on a server | the busiest survivor's share, mean and worst | seats that a 41st server changes |
+|---|---|---|---|
+| Each shard takes the servers with the highest hashes | 11 to 23 | 0.45, 0.57 | 2% |
+| The same, of those that lack their share | 16 | 0.42, 0.55 | 6% |
+| And no two servers share over 1.5 times the mean | 16 | 0.36, 0.42 | 8% |
+| **The same with 1.25** | 15 to 17 | 0.33, 0.37 | 14% |
+| The same with 1 | 16 | 0.32, 0.35 | 17% |
+| Always the server that shares least | 16 | 0.30, 0.30 | 51% |
+
+With 40 shards the chosen deal has a share of 0.39, and with 160 of 0.31. The hashes are of addresses, so a removal shifts no other server. A changed seat moves blocks only towards a server with more room.
+
+## The rules
+
+| rule | where | test |
+|---|---|---|
+| Racks and free room outrank the set. | `pick_member`, as before | `SetsKeepToRacksAndSoNeedNoOtherServer`, `AServerThatIsMuchFullerIsPassedOver`, and the wide shapes of `EveryShape` |
+| A server counts as full against the median. Against the emptiest, one new server would end every set of a group that is half full. | `room_to_keep_up_with` | `ANewServerChangesFewSeatsEvenIfTheOthersAreNearlyFull` |
+| A death changes only that server's seats. An heir takes only new parity, and only in the sets that it is in. | `deal_sets`, `Roles` | `ADeathChangesOnlyTheDeadServersSeatsAndHeirsTakeOnlyParity` |
+| While a server or a block is missing, no block moves for a role, in a group of any size. | `Rebuilder::better_place` | `ACrashMovesOnlyWhatItHasLost` |
+
+**Where it meets other features.** A set only ranks the servers that `pick_member` may choose anyway. It is not stored, and no client knows of it. So requests, transactions, expiry, the archive, restores, encryption and the programs of 0.4.0 cannot tell. Keepers that disagree, as in an upgrade, a split or without etcd, only spread the blocks less evenly.
+The simulator's profile `wide` has failovers, folds, splits, racks, drains and additions. A deal takes time in proportion to shards times servers, once for a segment or a block. Status would have needed one for each shard, and does without.
