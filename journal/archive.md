@@ -95,6 +95,11 @@ That is 54% and then 40% more, **and still misses the target of 25%**. A sync's 
 
 A restore of 1.5 million keys of 1,200 bytes with four threads took 5.4 to 13.9 s in six runs, which is 110,000 to 280,000 keys a second. **The target is 2 million.** It has not been profiled, and nothing says that it would scale so far.
 
+## Removing a large file
+
+The last close of a removed file frees its blocks, and `FolderDisk::remove` did that under a lock which every shard's sync needs. A thread now closes it. In three alternating runs with a file of 500 MiB, the removal took 101 to 120 ms before, and 0.1 ms after. The first sync after it took 8 to 12 ms either way.
+The room comes back that much later, so a full disk may refuse one more batch, which the keeper sends again. The gain in a sync's p99 was not measured.
+
 ## What is left
 
 | piece | what |

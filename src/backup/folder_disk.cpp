@@ -169,7 +169,13 @@ void FolderDisk::remove(const std::string& file) {
   const auto opened = files_.find(file);
   if (opened != files_.end() && ::access(path.c_str(), F_OK) == 0) require_at(path, opened->second.get());
   if (::unlink(path.c_str()) < 0 && errno != ENOENT) or_refuse(-1, "remove", path);
-  files_.erase(file);
+  if (opened == files_.end()) return;
+  // The last close frees the blocks. For a large file that takes long, and every sync needs this lock.
+  std::erase_if(closings_, [](const std::future<void>& closing) {
+    return closing.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  closings_.push_back(std::async(
+      std::launch::async, [](net::Descriptor /*last*/) {}, std::move(files_.extract(opened).mapped())));
 }
 
 }  // namespace tessera::backup

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -50,6 +51,7 @@ class FolderDisk final : public archiver::Disk {
   std::mutex mutex_;
   // They stay open, so a reader can finish with a file that its archiver has removed.
   std::map<std::string, net::Descriptor> files_;
+  std::vector<std::future<void>> closings_;
 };
 
 }  // namespace tessera::backup

@@ -60,6 +60,21 @@ TEST_F(ArchiveFolder, TakesNoSyncAndLosesNoFileOnceACopyIsInItsPlace) {
   }
 }
 
+TEST_F(ArchiveFolder, LetsGoOfARemovedFileAndBeginsItsNameAfresh) {
+  mark_for_archiver(root);
+  start();
+  const auto descriptors = [] { return std::ranges::distance(fs::directory_iterator("/proc/self/fd")); };
+  const auto before = descriptors();
+  for (int round = 0; round < 3; ++round) {
+    disk->write(file, 100, "former");
+    disk->remove(file);
+    save(file);
+    EXPECT_EQ(file_size(root / file), 4U);
+  }
+  disk->remove(file);
+  EXPECT_TRUE(support::eventually([&] { return descriptors() == before; }));
+}
+
 // A disk that is unmounted leaves the same.
 TEST_F(ArchiveFolder, BeginsNoFileWhereItsLinkLeadsNow) {
   mark_for_archiver(dir.path() / "disk");
