@@ -26,7 +26,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - An archiver's `/health` is always 200.
 - `up` and a restore into a new cluster have no etcd that could know of a dropped archiver, so the operator must name every copy.
 - While given-up slots await a backup, no sync succeeds (in the manual).
-- If a shard that had stopped at a loss replays a commit just as the refill begins, the refill may read the files before the next pass has reached them, and not name that transaction as torn. A listed stream may be a second behind.
+- A sync does not wait until its streams are listed. If both archivers stall for a second, a power cut in the next 5 s needs an operator, although later syncs have succeeded. From reading.
 - The cut's search is bounded, but remains (journal/bugs/cut-search-gives-up.md).
 - A newer scan gets the archive's request ids, also that of an order which `restore --overwrite` undid while the archivers were out. Nothing in a scan tells the two apart, and the other choice doubles synced orders.
 - A cluster of `209b6c9d` that has not declared `--other-keys` forgets a first backup that is taken while etcd and all archivers are out.

@@ -8,7 +8,7 @@
 
 **Fix.** The command waits until every shard's view has the raised count, which ends its epoch. It passes only a shard that has lost its index, its log or its quorum, since that one cannot go on before the acceptance. It does not wait for a stopped shard to serve again, because that may need room which the acceptance frees.
 
-Such a shard's replay may still apply a commit that no archiver has seen. So a restore reads no file until every shard has replayed since the open loss. It does not wait for the pass that follows, which [the leads](../leads.md) note.
+Such a shard's replay may still apply a commit that no archiver has seen. So a restore reads no file until every shard has replayed since the open loss. It also [waits for the pass that follows](refill-outruns-a-replayed-commit.md).
 
 **Cost.** While no keeper reaches some shard, `accept-loss` gives nothing up, and names that shard. A restore waits for up to 30 s for a shard's replay, and then fails.
 

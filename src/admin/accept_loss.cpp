@@ -89,7 +89,9 @@ std::optional<ShardId> find_undecided_shard(const ClusterStatus& status) {
   for (const View& view : status.views) {
     const ShardStatus& shard = status.shards[view.shard];
     const bool has_a_log = !view.copies.empty() && !shard.index_lost && !shard.log_lost;
-    if (has_a_log && (view.must_replay || view.spec.losses_accepted < open)) return view.shard;
+    const bool is_unsent =
+        std::ranges::count(view.streams, kReplayUnsent) != 0 && !TESSERA_MUTANT(refill_before_a_replays_pass);
+    if (has_a_log && (view.must_replay || is_unsent || view.spec.losses_accepted < open)) return view.shard;
   }
   return std::nullopt;
 }

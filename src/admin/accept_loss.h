@@ -24,8 +24,8 @@ void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec
 // every shard has acted on it that could serve without the loss that follows.
 Task<Verdict> end_open_transactions(Operator& admin, const ClusterStatus& listed, Patience patience);
 
-// A shard whose replay may yet apply a commit from before an open loss. A refill must wait for it, or it
-// would undo that transaction's other half.
+// A shard whose replay may yet apply a commit from before an open loss, or has applied one that its listed
+// streams may lack. A refill must wait for it, or it would undo that transaction's other half.
 std::optional<ShardId> find_undecided_shard(const ClusterStatus& status);
 
 // No restore will follow for the losses up to that one, so the keys that they gave up become absent.

@@ -95,4 +95,7 @@ struct ListedStream {
   void fields(auto& io) { io(basis, id); }
 };
 
+// It stands beside the listed streams from an accepted loss until they have a pass from after its replay.
+constexpr ListedStream kReplayUnsent{.basis = 0, .id = ListedStream::kWitness};
+
 }  // namespace tessera

@@ -81,6 +81,7 @@ void View::follow(Spec next) {
   if (ends_attempts) {
     must_replay = true;
     read_from.clear();
+    if (std::ranges::any_of(streams, &ListedStream::is_promise)) streams.push_back(kReplayUnsent);
   }
   if ((raises || ends_attempts) && active) {
     fenced_epoch = epoch;

@@ -61,7 +61,8 @@ View with_draft(View stored, const std::optional<View>& draft) {
   view.drafts = 0;
   // A keeper may have folded under the stored view since, and waited only for the streams that it lists.
   std::erase_if(view.streams, [&](const ListedStream& stream) {
-    return std::ranges::count(stored.streams, stream) == 0 && !TESSERA_MUTANT(late_draft_lists_streams);
+    return stream != kReplayUnsent && std::ranges::count(stored.streams, stream) == 0 &&
+           !TESSERA_MUTANT(late_draft_lists_streams);
   });
   // The draft's streams were the end of a bridge, which stands until the next ones are listed.
   if (view.streams.empty() && !draft->streams.empty()) {

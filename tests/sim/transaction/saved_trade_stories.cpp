@@ -339,8 +339,8 @@ void a_commit_is_on_its_way_to_a_shard_that_has_stopped(Stage& stage) {
   expect(reader.get(anchor) == before.value, "no trade commits after its intent has been given up");
 }
 
-// The anchor's shard is fenced for the loss, and then stops with the commit in its log.
-void a_refill_would_come_before_a_commits_replay(Stage& stage) {
+// The anchor's shard is fenced for the loss, and then stops with the commit in its log. Returns the loss.
+uint64_t lose_an_intent_whose_commit_awaits_a_replay(Stage& stage) {
   stage.edit([](Spec& spec) { spec.tuning.open_chunk_ms = spec.tuning.fold_age_ms = 60'000; });
   give_each_shard_a_keeper(stage);
   Trader owner(stage, {.silence = 60s});
@@ -360,11 +360,50 @@ void a_refill_would_come_before_a_commits_replay(Stage& stage) {
   stage.await("the shard starts afresh",
               [&] { return stage.view().awaits_restore() && stage.view().active; });
   expect(!has_guard(stage, 1), "the commit is yet to be applied");
+  return loss;
+}
+
+void a_refill_would_come_before_a_commits_replay(Stage& stage) {
+  const uint64_t loss = lose_an_intent_whose_commit_awaits_a_replay(stage);
   Timer reconnect(stage.operator_thread, [&] { cut_off_shard_1(stage, false); });
   reconnect.after(5s);
   stage.await_status("a refill may begin",
                      [](const ClusterStatus& status) { return !find_undecided_shard(status); });
   expect(has_guard(stage, 1), "a refill begins only once the commit has been applied");
+  stage.edit([&](Spec& spec) { spec.losses_settled = loss; });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
+  stage.ledger.history.clear();
+}
+
+// The archivers are slow, but not by so much that their streams would leave the list.
+void a_refill_would_come_before_a_replayed_commit_is_archived(Stage& stage) {
+  start_archiving(stage);
+  expect(stage.finish(stage.start(stage.client(), {.op = TESSERA_SYNC})).status == TESSERA_OK,
+         "the archive is whole");
+  stage.world.run_for(1s);
+  const uint64_t loss = lose_an_intent_whose_commit_awaits_a_replay(stage);
+  const auto slow_down = [&](bool holds) {
+    for (const KeeperProcess& keeper : stage.keepers) {
+      for (const ArchiverProcess& archiver : stage.archivers)
+        holds ? stage.hold(keeper, archiver) : stage.release(keeper, archiver);
+    }
+  };
+  cut_off_shard_1(stage, false);
+  stage.await("the commit has been applied", [&] { return has_guard(stage, 1); });
+  slow_down(true);
+  Timer catch_up(stage.operator_thread, [&] { slow_down(false); });
+  catch_up.after(700ms);
+  const ClusterStatus status = stage.await_status(
+      "a refill may begin", [](const ClusterStatus& each) { return !find_undecided_shard(each); });
+
+  const archiver::Wish wish{
+      .latest = true, .views = status.views, .passes = {{ShardId{1}, status.shards[1].passes.value()}}};
+  const std::string other = key_in(stage, 0, "other");
+  const std::string refusal = refusal_of(stage, wish);
+  expect(refusal.empty() ? stage.archivers[0].after_power_cut(stage.view(), wish)[other].value == "new"
+                         : refusal.find(other) != std::string::npos,
+         "the refill finishes the trade or names it, unlike in: " + refusal);
+  slow_down(false);
   stage.edit([&](Spec& spec) { spec.losses_settled = loss; });
   stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
   stage.ledger.history.clear();
@@ -453,6 +492,10 @@ std::vector<Story> saved_trade_stories() {
        a_refill_would_come_before_a_commits_replay,
        kTwoGroups,
        {"refill_before_a_replay"}},
+      {"ARefillWouldComeBeforeAReplayedCommitIsArchived",
+       a_refill_would_come_before_a_replayed_commit_is_archived,
+       kTwoGroups,
+       {"refill_before_a_replays_pass"}},
       {"ABackupSplitsNoTrade", a_backup_splits_no_trade, kTwoGroups},
       {"AnArchivedTradesFinishIsLostWithItsShard",
        a_finish_is_lost_with_its_shard,
