@@ -8,6 +8,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - After two power cuts and an old etcd, a client stayed unavailable for 100 s. `era-repeats` may have been the cause.
 - `overwrites-stall-after-a-crash-when-nearly-full` had five puts refused as busy on a starved machine.
 - On a starved machine, `accept-loss-stays-armed` once found two paused servers still out 5 s after they had been resumed, with no keeper running. It passed the next run, and was not traced.
+- `cancelled-poll-drops-results` aborted once under load. 9,000 more cancellations on one shared core did not repeat it, and [the abort that was found](bugs/cancellation-acts-in-a-submit.md) needs a larger batch.
 
 ## Transactions in the archive
 
@@ -20,16 +21,14 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Restores and archivers
 
-- After parts that left the archived keys out and wrote no other, a bare `restore --finish --without-archive` makes those keys absent, although the backup has them. An independent test showed it.
-- `recover-etcd` refuses a copy of etcd from before a change of secret with a misleading message, until `accept OLD` is back. An independent test showed it.
-- While keys await a restore, status still advises `accept-loss`. With an empty etcd and empty servers, no message names `create --for-restore`.
+- With an empty etcd and empty servers, no message names `create --for-restore`.
+- A restore's record of its loads has [three gaps](record-of-loads.md#what-is-left).
 - An archiver's `/health` is always 200.
 - `up` and a restore into a new cluster have no etcd that could know of a dropped archiver, so the operator must name every copy.
 - While given-up slots await a backup, no sync succeeds (in the manual).
 - A sync does not wait until its streams are listed. If both archivers stall for a second, a power cut in the next 5 s needs an operator, although later syncs have succeeded. From reading.
 - The cut's search is bounded, but remains (journal/bugs/cut-search-gives-up.md).
 - A newer scan gets the archive's request ids, also that of an order which `restore --overwrite` undid while the archivers were out. Nothing in a scan tells the two apart, and the other choice doubles synced orders.
-- A cluster of `209b6c9d` that has not declared `--other-keys` forgets a first backup that is taken while etcd and all archivers are out.
 - A backup of `285443c9` is dated by its machine's clock, and that release's streams do not name their archiver. So take a new backup after the upgrade.
 
 ## The libraries
