@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "verbs/verb_run.h"
+
 namespace tessera {
 namespace {
 
@@ -421,9 +423,21 @@ char* Link::rest_of_body() const {
   return body != nullptr ? body + received_ - 1 : nullptr;
 }
 
+// Nothing follows any status but kOk, so a run that has one stays incomplete, and ends with it.
+void Link::heed_status_in_run() {
+  const auto& run = static_cast<const VerbRun&>(*static_cast<const Slice*>(replies_[next_reply_].into));
+  if (!run.ends_with_status(received_ - 1)) return;
+  const auto status = static_cast<wire::Reply>(rest_of_body()[-1]);
+  if (status == wire::Reply::kCut) refused_from_ = verbs_forgotten_ + next_reply_ + 1;
+  if (status != wire::Reply::kOk) close();
+}
+
 inline void Link::count_received(size_t bytes) {
   received_ += bytes;
-  if (received_ <= replies_[next_reply_].length) return;
+  if (received_ <= replies_[next_reply_].length) {
+    if (replies_[next_reply_].kind == Kind::kRun) heed_status_in_run();
+    return;
+  }
   received_ = 0;
   const Buffer pieced = std::move(pieced_);
   finish_reply(pieced, pieced ? pieced.bytes() : Bytes());
@@ -436,7 +450,7 @@ inline void Link::count_received(size_t bytes) {
     clock_unanswered_ = false;
     return sender_.clock_.note(address_, clock_asked_at_, load<int64_t>(body.data()));
   }
-  if (reply.kind == Kind::kInPlace) *static_cast<Slice*>(reply.into) = {buffer, body.data()};
+  if (reply.kind != Kind::kCopied) *static_cast<Slice*>(reply.into) = {buffer, body.data()};
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
   if (reply.round != nullptr) reply.round->answered();
 }

@@ -222,9 +222,11 @@ class Link final : StreamEvents, public ListHook {
  private:
   friend class Round;
   friend class SendScheduler;
+  friend class VerbRun;
   enum class Kind : uint8_t {
     kCopied,
     kInPlace,
+    kRun,       // The same, for all the verbs of a VerbRun.
     kLastRead,  // It serves the first few of `last_reads_`.
     kClock,
   };
@@ -246,19 +248,25 @@ class Link final : StreamEvents, public ListHook {
 
   Link(SendScheduler& sender, uint64_t incarnation);
 
-  // Field by field. A copy of a struct that was just built would wait for every earlier store to reach
-  // memory.
-  [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Reply reply) {
+  [[gnu::always_inline]] void queue_header(wire::Verb verb, uint64_t offset, uint32_t length) {
     char* const header = out_.extend(sizeof(wire::VerbHeader));
     prefetch_beyond(header);
     wire::write_header(header, verb, offset, length);
+  }
+  [[gnu::always_inline]] void queue_cas_body(Word expected, Word desired) {
+    char* body = out_.extend(2 * kWordBytes);
+    for (const uint64_t half : {expected.low, expected.high, desired.low, desired.high})
+      body = append(body, bytes_of(half));
+  }
+  // Field by field. A copy of a struct that was just built would wait for every earlier store to reach
+  // memory.
+  [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Reply reply) {
+    queue_header(verb, offset, length);
     prefetch_beyond(&replies_.emplace_back(reply.round, reply.into, reply.length, reply.kind));
   }
   [[gnu::always_inline]] void queue_cas(RegionOffset offset, Word expected, Word desired, Reply reply) {
     queue(wire::Verb::kCas, offset, kWordBytes, reply);
-    char* body = out_.extend(2 * kWordBytes);
-    for (const uint64_t half : {expected.low, expected.high, desired.low, desired.high})
-      body = append(body, bytes_of(half));
+    queue_cas_body(expected, desired);
   }
   void flush_after(Duration patience);
   void prefetch_rounds();
@@ -275,6 +283,7 @@ class Link final : StreamEvents, public ListHook {
   void deliver(Bytes bytes);
   char* rest_of_body() const;
   void count_received(size_t bytes);
+  void heed_status_in_run();
   void finish_reply(const Buffer& buffer, Bytes body);
   void send();
   void on_flush_timer();
@@ -433,6 +442,7 @@ class [[nodiscard]] Round {
 
  private:
   friend class Link;
+  friend class VerbRun;
   // Counts one more verb, unless the link has failed.
   [[gnu::always_inline]] bool admit(Link& link, bool changes = false) {
     if (link.failed()) {

@@ -80,6 +80,7 @@ size_t Stage::count_homes() const {
 }
 
 ClientProcess& Stage::open_client(ClientSettings settings, std::optional<Duration> tick) {
+  if (cast_.batches) settings.most_lone_rows = 0;
   ClientProcess& added = add_client(std::move(settings));
   if (tick) added.poll_every(*tick);
   added.start();

@@ -36,6 +36,7 @@ class Stage : public Cluster {
     uint8_t most_splits = 0;
     uint32_t most_log_doublings = 0;
     uint32_t lease_ms = 100;
+    bool batches = false;  // Clients treat every request as a part of a tick.
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 

@@ -70,7 +70,7 @@ Party& Engine::choose_party(ShardId shard, Use use, Duration timeout) {
 void Engine::close_ranks() {
   if (2 * live_rows_ > rows_.size()) return;
   std::erase(rows_, nullptr);
-  for (uint32_t number = 0; number < rows_.size(); ++number) rows_[number]->number_ = number;
+  for (uint32_t number = 0; number < rows_.size(); ++number) rows_[number]->place_ = number;
 }
 
 void Engine::warm_up() {
@@ -129,7 +129,8 @@ void Engine::start_fresh() {
   hold_timer_.cancel();
   hold_limit_ = Time::max();
   const size_t count = fresh_.size();
-  budget_.note_batch(begin.time, count);
+  budget_.note_batch(begin.time, std::exchange(fresh_operations_, 0));
+  lone_starts_ = cluster_.batching() ? 0 : std::min(lone_starts_ + 1, kLoneStartsInARow);
 
   take_each(fresh_parties_, [&](Party& party) {
     if (const size_t place = place_of(party.shard_number, party.use); place < joinable_.size())
@@ -147,9 +148,10 @@ void Engine::start_fresh() {
 }
 
 void Engine::replace(Row& row, std::unique_ptr<Row> next) {
-  next->number_ = row.number_;
+  next->place_ = row.place_;
+  next->order_ = row.order_;
   Row& heir = *next;
-  rows_[heir.number_] = std::move(next);
+  rows_[heir.place_] = std::move(next);
   Party& party = *heir.party_;
   party.unlink();
   party.job.begin = cluster_.moment();
@@ -267,7 +269,7 @@ void Engine::expire_rows(Time now) {
 
 bool Engine::has_late_record(KeyHash hash, Bytes key) {
   // A write leaves its record among the abandoned ones only once its replies have come.
-  const Write* write = TESSERA_MUTANT(refusal_overtakes_row) ? nullptr : writes_.find(hash, key);
+  const KeyWrites* write = TESSERA_MUTANT(refusal_overtakes_row) ? nullptr : writes_.find(hash, key);
   return (write != nullptr && write->outlives_a_request()) || abandoned_.find(key) != nullptr;
 }
 

@@ -8,6 +8,8 @@
 namespace tessera {
 
 class Engine;
+class GetBatch;
+class PutBatch;
 class Row;
 
 struct Party : ListHook, Pooled {
@@ -40,6 +42,9 @@ struct Party : ListHook, Pooled {
   // Of rows whose requests do not carry their own deadlines.
   Time submitted = Time::max();
   Duration timeout{0};
+  // The batches that new requests join. They mean nothing once the party has started.
+  GetBatch* gets = nullptr;
+  PutBatch* puts = nullptr;
   Row* parked = nullptr;  // Its only row, while the party stands in a line.
 };
 

@@ -1,4 +1,5 @@
-// A row is the work on one key: a get, a run of writes, or a page of a scan.
+// A row is the work on one key: a get, a run of writes, or a page of a scan. Or it is a batch of the plain
+// gets or puts of one shard. See client/batch.
 //
 // The rows of a turn step together. A step writes verbs straight into the links' next messages, and names the
 // step that follows their replies. Replies stay where they arrived. A step that is rare, such as decoding
@@ -52,6 +53,8 @@ class Row : protected Round, public Pooled {
   // Waits for a new view, or a little, and then resumes.
   virtual void retry();
 
+  // For a row that takes over a part of this one's work.
+  Party& shared_party() const { return *party_; }
   Engine& engine() const { return party_->engine; }
   Cluster& cluster() const { return party_->cluster; }
   Shard& shard() const { return *party_->shard; }
@@ -144,8 +147,9 @@ class Row : protected Round, public Pooled {
   Task<bool> sleep(Duration pause);
   Task<bool> await_time();
 
-  uint32_t number_ = 0;  // Its place among the engine's rows. Older rows have lower ones.
+  uint32_t place_ = 0;  // Its place among the engine's rows.
   Party* party_;
+  uint32_t order_ = 0;  // See Engine::count_begun().
 };
 
 }  // namespace tessera

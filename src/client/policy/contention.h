@@ -15,9 +15,17 @@ class Contention {
 
   Contention(Shard& shard, KeyHash hash, Time begin)
       : shard_(shard),
-        key_(static_cast<uint32_t>(low_bits(hash.low, PriorityWord::kKeyBits))),
+        key_(key_of(hash)),
         write_id_(1 + shard.cluster().random().below((uint64_t{1} << kIdBits) - 1)),
         begin_(begin) {}
+
+  // Whether some writer has asked the key's others to stand back.
+  static bool is_wanted(Shard& shard, KeyHash hash) {
+    const Priorities& priorities = shard.priorities();
+    if (!priorities.any_is_taken()) return false;
+    const PriorityWord& word = priorities.at(priorities.place_of(key_of(hash)));
+    return word.ticket != 0 && word.key == key_of(hash);
+  }
 
   // Whether this claim has stood unchanged for so long that its holder is presumably dead.
   // A plain put is the less patient, because a holder that it overtakes is usually another plain put, which
@@ -59,6 +67,9 @@ class Contention {
     SlotVersion number;
     Time since;
   };
+  static uint32_t key_of(KeyHash hash) {
+    return static_cast<uint32_t>(low_bits(hash.low, PriorityWord::kKeyBits));
+  }
   uint32_t place() const { return shard_.priorities().place_of(key_); }
   const PriorityWord& priority() const { return shard_.priorities().at(place()); }
   // Names this write, and the epoch in which it asks.

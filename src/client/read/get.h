@@ -15,6 +15,9 @@ namespace tessera {
 struct Sight;
 
 class Get final : public Row {
+  // Until the slots have come, `candidate_` has the index of the first. Here it fills the row's padding.
+  SlotIndex second_bucket_{};
+
  public:
   // The key lies in the first 64 KiB of `keys`.
   Get(Party& party, KeyHash hash, const Buffer& keys, Bytes key, uint64_t tag)
@@ -32,6 +35,15 @@ class Get final : public Row {
   }
   void set_known_version(tessera_version version) { extras().known_version = version; }
   void set_sight(Sight& sight) { extras().sight = &sight; }
+
+  // take_over.cpp. For a get that has left its batch: at the start, when the home has failed it, with the
+  // slots that it has read, with the one that it has chosen, or with the record if that was whole.
+  void take_over() { start(); }
+  void take_over_trouble() { retry(); }
+  void take_over_slot(SlotIndex index, Slice slot);
+  void take_over_buckets(std::array<Slice, kUsualBuckets> buckets);
+  void take_over_candidate(SlotAt candidate);
+  void take_over_record(SlotAt candidate, const std::optional<Record>& record, const Buffer& bytes);
 
   Time expire(Time now) override;
   void end(Cause cause) override;
@@ -141,9 +153,8 @@ class Get final : public Row {
   std::array<Slice, kUsualBuckets> slots_;
   [[no_unique_address]] RecordRead read_;
   uint16_t key_at_;
-  uint16_t key_size_;
-  SlotIndex second_bucket_{};  // Until the slots have come, `candidate_` has the index of the first.
-  Look look_ = Look::kBuckets;
+  uint16_t key_size_ : 14;
+  Look look_ : 2 = Look::kBuckets;
 };
 static_assert(sizeof(Get) <= 192, "a get should take three cache lines");
 

@@ -12,33 +12,11 @@ using Place = RecordCodec::Place;
 // A lone get that meets an unknown segment learns its neighbours too. Each would cost another a round trip.
 constexpr uint32_t kEntriesAtOnce = 16;
 
-uint64_t readable_length(const Geometry& geometry, const Route& route, Slot slot) {
-  if (in_log(geometry, slot.address()))
-    return std::min(slot.length(), route.layout.log_bytes_from(slot.address()));
-  return std::min(slot.length(), geometry.segment_bytes() - segment_place(geometry, slot.address()).offset);
-}
-
-// The whole record of the sighted version, if the bytes start with that.
-std::optional<Record> sighted_record(const Shard& shard, SlotAt seen, Bytes bytes, Place place) {
-  std::optional<Record> record = shard.codec().decode(bytes, place);
-  if (record &&
-      (record->tombstone || (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check))))
-    record.reset();
-  return record;
-}
-
 bool accept(const Shard& shard, SlotAt seen, const Buffer& bytes, Place place, Fetched& fetched) {
   const auto record = sighted_record(shard, seen, bytes.bytes(), place);
   if (record) fetched = {bytes, *record};
   return record.has_value();
 }
-
-// Where one READ finds the first `length` bytes of a slot's record. It has no link if there is no such place,
-// or none within reach.
-struct Spot {
-  Link* link = nullptr;
-  RegionOffset address{};
-};
 
 // An heir has more homes than the others, so its link is the first to fill. But every copy has each record of
 // the log that a slot points at. So while a server is out, a batch reads those from whichever answers
@@ -52,26 +30,6 @@ const Replica& source_of_log(Shard& shard, const Route& route) {
     const Link& link = replica.peer->link();
     return link.open() ? link.round_trip(now) : Duration::max();
   });
-}
-
-Spot spot_of(Shard& shard, const Route& route, Slot slot, uint64_t length) {
-  const Geometry& geometry = shard.geometry();
-  Spot spot;
-  if (in_log(geometry, slot.address())) {
-    const Replica& source = source_of_log(shard, route);
-    route.layout.for_each_part(source.copy, route.layout.log(slot.address()), length,
-                               [&](RegionOffset at, uint64_t, uint64_t part) {
-                                 if (part == length) spot = {&source.peer->link(), at};
-                               });
-  } else if (const SegmentPlace place = segment_place(geometry, slot.address());
-             const Segment* segment = shard.known_segments().find(place.id)) {
-    for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
-      const Column& column = segment->columns[piece.column];
-      if (piece.length == length)
-        spot = {shard.if_up(column.member), shard.segments().address(column, piece.extent_offset)};
-    });
-  }
-  return spot.link != nullptr && spot.link->failed() ? Spot{} : spot;
 }
 
 // Reads the slot again, and its segment's entry. kFound means that the slot still points there.
@@ -141,6 +99,28 @@ bool too_many_lost(Shard& shard, Slot slot) {
 
 }  // namespace
 
+RecordFinder::RecordFinder(Shard& shard, const Route& route)
+    : shard_(shard), route_(route), log_(source_of_log(shard, route)) {}
+
+Spot RecordFinder::find(Slot slot, uint64_t length) const {
+  const Geometry& geometry = shard_.geometry();
+  Spot spot;
+  if (in_log(geometry, slot.address())) {
+    route_.layout.for_each_part(log_.copy, route_.layout.log(slot.address()), length,
+                                [&](RegionOffset at, uint64_t, uint64_t part) {
+                                  if (part == length) spot = {&log_.peer->link(), at};
+                                });
+  } else if (const SegmentPlace place = segment_place(geometry, slot.address());
+             const Segment* segment = shard_.known_segments().find(place.id)) {
+    for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
+      const Column& column = segment->columns[piece.column];
+      if (piece.length == length)
+        spot = {shard_.if_up(column.member), shard_.segments().address(column, piece.extent_offset)};
+    });
+  }
+  return spot.link != nullptr && spot.link->failed() ? Spot{} : spot;
+}
+
 Cause report_slot(Shard& shard, const Route& route, std::optional<SlotIndex> damaged) {
   shard.call_keeper(route, damaged ? Call::kScrubSlot : Call::kScrub, damaged.value_or(SlotIndex{}));
   return damaged ? kDamagedIndex : kRecordGone;
@@ -191,7 +171,8 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
 bool RecordRead::start_in_place(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
   aim(shard.geometry(), route, slot, limit);
   // The cache must not keep a record that lies in a buffer which other replies share.
-  const Spot spot = shard.cluster().hints().keeps_values() ? Spot{} : spot_of(shard, route, slot, length_);
+  const Spot spot =
+      shard.cluster().hints().keeps_values() ? Spot{} : RecordFinder(shard, route).find(slot, length_);
   if (spot.link == nullptr) [[unlikely]]
     return start(round, shard, route, slot, limit);
   round.read_in_place(*spot.link, spot.address, length_, bytes_);

@@ -2,6 +2,7 @@
 // out trouble.
 #pragma once
 
+#include "base/check.h"
 #include "client/job.h"
 #include "client/routing/cluster.h"
 
@@ -40,6 +41,20 @@ inline uint32_t places_of_fingerprint(const char* bucket, Word mask, uint32_t fi
   return places;
 }
 
+constexpr uint32_t kBucketBytes = kBucketSlots * kWordBytes;
+
+// The first slot that may hold the key, in the bytes of the bucket at `start`.
+[[gnu::always_inline]] inline std::optional<SlotAt> first_candidate(const Route& route, SlotIndex start,
+                                                                    const char* bucket, KeyHash hash) {
+  for (uint32_t places = places_of_fingerprint(bucket, route.home().mask, hash.fingerprint()); places != 0;
+       places &= places - 1) {
+    const uint32_t place = std::countr_zero(places);
+    const Slot slot = route.loaded(load<Word>(bucket + (place * kWordBytes)));
+    if (may_hold(slot, hash)) return SlotAt{start + place, slot};
+  }
+  return std::nullopt;
+}
+
 // Whether the slot is damaged, or may have held a key with this fingerprint whose record is lost.
 inline bool casts_doubt(Slot slot, uint32_t fingerprint) {
   return !slot.tells_key() || (slot.lost() && slot.has_lost(fingerprint));
@@ -48,6 +63,41 @@ inline bool casts_doubt(Slot slot, uint32_t fingerprint) {
 inline RecordCodec::Place place_of(const Geometry& geometry, Slot slot) {
   return in_log(geometry, slot.address()) ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe;
 }
+
+inline uint64_t readable_length(const Geometry& geometry, const Route& route, Slot slot) {
+  if (in_log(geometry, slot.address()))
+    return std::min(slot.length(), route.layout.log_bytes_from(slot.address()));
+  return std::min(slot.length(), geometry.segment_bytes() - segment_place(geometry, slot.address()).offset);
+}
+
+// The whole record of the sighted version, if the bytes start with that.
+inline std::optional<Record> sighted_record(const Shard& shard, SlotAt seen, Bytes bytes,
+                                            RecordCodec::Place place) {
+  std::optional<Record> record = shard.codec().decode(bytes, place);
+  if (record &&
+      (record->tombstone || (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check))))
+    record.reset();
+  return record;
+}
+
+// Where one READ finds a record. It has no link if there is no such place, or none within reach.
+struct Spot {
+  Link* link = nullptr;
+  RegionOffset address{};
+};
+
+// It is good for one step.
+class RecordFinder {
+ public:
+  RecordFinder(Shard& shard, const Route& route);
+  // Of the first `length` bytes of the slot's record.
+  Spot find(Slot slot, uint64_t length) const;
+
+ private:
+  Shard& shard_;
+  const Route& route_;
+  const Replica& log_;  // From which it reads the log.
+};
 
 // A READ of the record that a slot points at, sent beside other verbs. It must not move until that has ended.
 class RecordRead {

@@ -84,7 +84,9 @@ class Cluster {
   // With many requests in flight, each step of them all should share its messages. With few, each should
   // take the fewest round trips.
   bool batching() const { return std::cmp_greater(jobs_, settings_.most_lone_rows); }
-  // The same, or else the requests in flight are the last few of such a batch.
+  // The same with one more.
+  bool would_batch() const { return std::cmp_greater_equal(jobs_, settings_.most_lone_rows); }
+  // Whether it batches, or else the requests in flight are the last few of such a batch.
   bool in_batch() { return peers_.sender().lockstep > 0ms; }
   bool has_jobs() const { return jobs_ > 0; }
   void count_jobs(int change) {

@@ -37,7 +37,7 @@ class AbandonedRecords {
   class Reservation {
    public:
     Reservation() = default;
-    Reservation(const Reservation&) = delete;
+    Reservation(Reservation&& other) noexcept : records_(std::exchange(other.records_, nullptr)) {}
     ~Reservation() { cancel(); }
 
     explicit operator bool() const { return records_ != nullptr; }

@@ -151,7 +151,6 @@ void Write::lose_claim() {
 
 // Gives up a claim that was granted, and under which nothing has been sent.
 void Write::release_number() {
-  latch_.release();
   if (number_.is_claim() && number_.granted()) number_.release();
   if (number_.is_claim() && number_.lapsed()) contention().note_left(number_.base());
   number_.forget();

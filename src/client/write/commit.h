@@ -5,7 +5,7 @@
 //                the home, where it arrives ahead of the next step.
 //   3. Publish.  A CAS on the home points the slot at the record. The write has then committed.
 //
-// Nothing here decides who waits. write.h chooses the slot, the record and the moment.
+// Nothing here decides who waits. A Write or a PutBatch chooses the slot, the record and the moment.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -32,7 +32,11 @@ struct Publication {
   FrameEnd frame_end;
 };
 
-// The log step and the publish. The claim is in number.h.
+// The log step and the publish, for records of different slots that lie in one chunk. They share each READ of
+// an epoch. The claim is in number.h.
+//
+// Call open(), log() for each record, and end_step(). Whenever the round has ended, in whatever epoch, call
+// step() for each record that is left, and end_step() again.
 class Commit {
  public:
   // Where it happens. The shard and the route stay the same until it has ended.
@@ -40,52 +44,67 @@ class Commit {
     Shard& shard;
     const Route& route;
     Round& round;  // For the verbs of its next step.
-    Latch& latch;  // If it is held, the number is that of a deed. The first step() releases it.
-  };
-  struct Manner {
-    // A number that this client has held may be long out of date. This reads the slot beside the log step.
-    bool looks_first = false;
-    bool leaves_deed = false;  // If the record and the index allow one.
   };
 
-  // `base` is the word that granted the record's number, and the log must have room for the record.
-  void log(Setting at, SlotAt base, const Record& record, KeyHash hash, Manner manner, Buffer draft = {});
-  // Call it when the last round has ended, in whatever epoch. If it returns nothing, it has begun another.
-  std::optional<Publication> step(Setting at, bool round_failed);
+  // One of the records. It must not move during a round.
+  class Entry {
+   public:
+    const Buffer& frame() const { return frame_; }
+    // If so, the number after the published one is not this client's.
+    bool has_left_deed() const { return deed_ != Deed(); }
 
-  // The frame that was logged last.
-  const Buffer& frame() const { return frame_; }
-  // If so, the number after the published one is not this client's.
-  bool has_left_deed() const { return deed_ != Deed(); }
+    Latch latch;  // If it is held, the number may be that of a deed. The first step() releases it.
+
+   private:
+    friend class Commit;
+
+    Buffer frame_;
+    uint64_t frame_end_ = 0;  // In the chunk. Other frames may follow it, and reach no log.
+    SlotAt base_;
+    Slot published_;
+    Word before_;
+    uint64_t cas_ = 0;                     // The place of the publish on the home's link.
+    std::optional<RegionOffset> deed_at_;  // While `deed_` has yet to be written.
+    Deed deed_;
+  };
+
+  // A number that this client has held may be long out of date. `looks_first` reads each slot beside the log
+  // step.
+  void open(Shard& shard, const Route& route, std::shared_ptr<Chunk> chunk, bool looks_first);
+  bool is_in(const Chunk& chunk) const { return chunk_.get() == &chunk; }
+  // `base` is the word that granted the record's number, and the chunk must have room for the record. It
+  // leaves a deed only if the record and the index allow one.
+  void log(Setting at, Entry& entry, SlotAt base, const Record& record, KeyHash hash, bool leaves_deed,
+           Buffer draft = {});
+  // If it returns nothing, the record goes on in the next round.
+  std::optional<Publication> step(Setting at, Entry& entry, bool round_failed);
+  // Reads the epochs behind the verbs of the records that go on.
+  void end_step(Setting at);
 
  private:
   // What one copy of the shard was sent, and what it showed behind that.
   struct Receipt {
-    uint64_t first_verb = 0;
+    uint64_t first_verb = 0;  // Of the first record.
     Signs signs;
   };
 
-  enum class Stage : uint8_t { kLog, kLogAndLook, kPublish };
+  enum class Stage : uint8_t { kNone, kLog, kLogAndLook, kPublish };
 
-  std::optional<Publication> after_log(Setting at, bool failed);
-  std::optional<Publication> check_slot(Setting at);
-  std::optional<Publication> publish(Setting at);
-  std::optional<Publication> after_publish(Setting at, bool failed);
-  Publication interrupted() const;
-  void write_deed();
+  std::optional<Publication> after_log(Setting at, Entry& entry, bool failed);
+  bool standbys_show_epoch(Setting at, bool failed);
+  Publication unsent(const Route& route, bool failed) const;
+  std::optional<Publication> check_slot(Setting at, Entry& entry);
+  std::optional<Publication> publish(Setting at, Entry& entry);
+  std::optional<Publication> after_publish(Setting at, Entry& entry, bool failed);
+  void write_deed(Entry& entry);
 
-  // The chunk closes when its last holder lets go, so it is held until the publish has been answered.
+  // The chunk closes when its last holder lets go, so it is held until every publish has been answered.
   std::shared_ptr<Chunk> chunk_;
-  Buffer frame_;
-  RecordAddress address_{};  // Of the record, in the log.
-  FrameEnd frame_end_;       // Other writes may append behind it, and their frames may reach no log.
-  SlotAt base_;
-  Slot published_;
-  Word before_;
   Moment logged_at_;
-  std::optional<RegionOffset> deed_at_;  // While `deed_` has yet to be written.
-  Deed deed_;
-  Stage stage_ = Stage::kLog;
+  bool looks_first_ = false;
+  Stage stage_ = Stage::kNone;  // Of the round that is under way, or has just ended.
+  Stage next_ = Stage::kNone;   // Of the verbs that have been queued since.
+  bool has_passed_ = false;     // What that round has shown of the epoch has been judged, and was good.
   boost::container::small_vector<Receipt, 2> receipts_;  // The home's comes first.
 };
 

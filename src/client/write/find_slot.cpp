@@ -10,11 +10,6 @@ namespace {
 constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
 constexpr Cause kIndexGrows{TESSERA_UNAVAILABLE, "new keys come faster than the index can grow"};
 
-// Another key could enter the slot only by an insert, which makes the version jump.
-bool holds_same_key(SlotAt earlier, SlotAt later) {
-  return earlier.index == later.index && later.slot.version() - earlier.slot.version() < kEmptySlotJump;
-}
-
 void set_aside(Shard& shard, List<Submission>& requests) {
   for (Submission& request : requests) shard.log().admission().set_aside(request);
 }
@@ -35,15 +30,7 @@ void Write::look_up() {
   Hint* hint = logged_ ? nullptr : cluster().hints().find(hash_);
   if (hint != nullptr && route().layout.index().holds(hint->index)) return use_hint(*hint);
   new_round();
-  take_latch();
   read_buckets(State::kBuckets);
-}
-
-// A held number lapses with the epoch, and with the connection, which a copy of this process does not have.
-uint32_t Write::holding_period() const {
-  const Link* link = route().home().peer->current();
-  const uint64_t connection = link != nullptr && link->open() ? link->welcome().connection : 0;
-  return static_cast<uint32_t>(low_bits(mix((connection << 24) + route().epoch), 30)) | 1;
 }
 
 void Write::use_hint(Hint& hint) {
@@ -52,8 +39,7 @@ void Write::use_hint(Hint& hint) {
   const bool shortcut = (!cluster().batching() || (hint.own_versions > 1 && hint.held_epoch != 0)) &&
                         !first_.route && !shard().full() &&
                         likely_to_write(shard().geometry(), requests_, seen_) && !must_stand_back();
-  if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
-      !need_record(requests_, seen_.slot)) {
+  if (shortcut && has_held_number(party(), hint)) {
     plan(&kUnread, seen_);
     if (plan_.kind != Plan::Kind::kNothing) {
       hint.held_epoch = 0;  // A number is used for one record only.
@@ -64,11 +50,7 @@ void Write::use_hint(Hint& hint) {
     // If the slot has changed, the claim fails and serves as the READ.
     return update();
   }
-  Round& round = new_round();
-  take_latch();
-  round.read(home(), route().slot_address(seen_.index), mutable_bytes_of(shown_));
-  if (latch_) latch_.read_deeds(round, 0, seen_.index, 1);
-  await_home(State::kSlot);
+  read_slot(State::kSlot, seen_.index);
 }
 
 void Write::read_slot(State state, SlotIndex index) {
@@ -87,8 +69,7 @@ void Write::read_buckets(State state) {
   const auto& starts = bucket_starts_;
   Link& link = home();
   for (size_t i = 0; i < starts.size(); ++i)
-    read_in_place(link, route().slot_address(starts[i]), kBucketSlots * kWordBytes, buckets_[i]);
-  for (size_t i = 0; i < starts.size() && latch_; ++i) latch_.read_deeds(*this, i, starts[i], kBucketSlots);
+    read_in_place(link, route().slot_address(starts[i]), kBucketBytes, buckets_[i]);
   if (state == State::kInsertClaim) search().anchors.read(*this, link, route(), hash_);
   if (serves_a_transaction()) horizon_.start(*this, link);
   await_home(state);
@@ -98,19 +79,12 @@ void Write::read_buckets(State state) {
 void Write::after_buckets() {
   const bool is_trusting = !search_ || (search_->other_keys.empty() && !search_->met_lost_record);
   for (uint32_t i = 0; i < kKeyBuckets && is_trusting; ++i) {
-    const char* const words = buckets_[i].data;
-    for (uint32_t places = places_of_fingerprint(words, route().home().mask, hash_.fingerprint());
-         places != 0; places &= places - 1) {
-      const uint32_t place = std::countr_zero(places);
-      const Slot slot = route().loaded(load<Word>(words + (place * kWordBytes)));
-      if (!may_hold(slot, hash_)) continue;
+    if (const auto seen = first_candidate(route(), bucket_starts_[i], buckets_[i].data, hash_)) {
       buckets_ = {};
       shard().log().inserts().note_unforeseen_save();
-      const SlotAt seen{bucket_starts_[i] + place, slot};
-      return latch_ ? see_under_latch(seen, latch_.deed(i, place)) : see(seen);
+      return see(*seen);
     }
   }
-  latch_.release();
   keep_buckets().lost_candidate.reset();
   search_buckets();
 }
@@ -249,12 +223,6 @@ Write::Identity Write::identify(SlotAt seen, const Record& record) {
   std::erase_if(search().other_keys, [&](const SlotAt& other) { return other.index == seen.index; });
   search_->other_keys.push_back(seen);
   return Identity::kOther;
-}
-
-// Whether the slot is known to hold this key.
-bool Write::knows_key_in(SlotAt seen) {
-  const Hint* hint = cluster().hints().find(hash_);
-  return hint != nullptr && holds_same_key(hint->sighting(), seen);
 }
 
 bool Write::is_other_key(SlotAt seen) const {

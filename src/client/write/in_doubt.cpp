@@ -30,8 +30,7 @@ bool Write::saw_newer_put() {
     return false;
   }
   const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
-  return seen_.slot.version() > first_.seen.slot.version() && own_record_settled &&
-         may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
+  return own_record_settled && shows_put_since(first_.seen.slot);
 }
 
 // If that put is of this key, this one can be ordered just before it, where nobody could have seen it.
@@ -63,12 +62,7 @@ void Write::overwritten_if_confirmed() {
 
 void Write::overwritten() {
   TESSERA_PROBE("put overwritten");
-  const int64_t now_ms = cluster().peers().sender().clock().latest_unix_ms(begin().time);
-  for (Submission& request : requests_) {
-    // Readers may have seen the expiry in a logged record, and the estimate of the time has moved since.
-    if (logged_ && request.result.status == TESSERA_OK && !TESSERA_MUTANT(ow_new_expiry)) continue;
-    request.result = {.tag = request.result.tag, .expires_at_ms = expiry_of(request, now_ms), .message = ""};
-  }
+  foresee_overwritten(party());
   // Only a put that nobody can have seen answers with no version.
   if (!logged_ || !logged_->keeps_number.value_or(false) || TESSERA_MUTANT(ow_no_version)) return end({});
   applied(version_of(shard().geometry(), {logged_->index, Slot::unused(logged_->attempts.back().first)}));

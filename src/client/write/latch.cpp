@@ -4,31 +4,21 @@
 
 namespace tessera {
 
-void Latch::take(Round& round, const Route& route, KeyHash hash, SlotIndex first_bucket, int64_t now_ms) {
-  link_ = route.home().peer->shared_link();
-  route_ = &route;
+uint32_t Latch::take(VerbRun& run, const Route& route, KeyHash hash, SlotIndex first_bucket, int64_t now_ms) {
   address_ = route.layout.locate(route.home().copy, route.layout.latch(first_bucket));
   LatchWord word{.key_tag = hash.tag(),
                  .taken_ms = static_cast<uint32_t>(now_ms),
                  .epoch = route.epoch,
-                 .connection = link_->welcome().connection};
+                 .connection = run.link()->welcome().connection};
   word.check = word.right_check();
-  before_ = word_ = std::bit_cast<Word>(word) ^ mask();
-  round.cas(*link_, address_, mask(), word_, before_);
+  word_ = std::bit_cast<Word>(word) ^ mask(route);
+  return run.cas(address_, mask(route), word_);
 }
 
-void Latch::read_deeds(Round& round, size_t run, SlotIndex first, uint32_t count) {
-  if (const auto address = route_->deed_address(first))
-    round.read_in_place(*link_, *address, count * sizeof(Deed), deeds_[run]);
-}
-
-void Latch::let_go() {
-  if (is_mine()) {
-    link_->cas(address_, word_, mask());
-    link_->flush_within(Contention::kRide);
-  }
-  link_.reset();
-  deeds_ = {};
+void Latch::let_go(const Route& route) {
+  Link& link = *std::exchange(link_, nullptr);
+  link.cas(address_, word_, mask(route));
+  link.flush_within(Contention::kRide);
 }
 
 }  // namespace tessera

@@ -1,42 +1,45 @@
-// A plain put's hold on its key's latch, and the deeds that it reads behind that. See format/deed.h.
+// A plain put's hold on its key's latch. See format/deed.h.
 #pragma once
 
 #include "client/routing/route.h"
 #include "format/latch_word.h"
+#include "verbs/verb_run.h"
 
 namespace tessera {
 
+// The link that it was asked for on must outlast the hold.
 class Latch {
  public:
-  // Sends the CAS. The route must outlast the latch, and the key's part of the index must have deeds.
-  void take(Round& round, const Route& route, KeyHash hash, SlotIndex first_bucket, int64_t now_ms);
-  // Reads the deeds of `count` slots of one bucket, as run number `run`.
-  void read_deeds(Round& round, size_t run, SlotIndex first, uint32_t count);
-
-  // Whether it has been asked for, and not released. The rest count once the round has been answered.
-  explicit operator bool() const { return link_ != nullptr; }
-  bool is_mine() const { return before_ == mask(); }
-  LatchWord holder() const { return std::bit_cast<LatchWord>(before_ ^ mask()); }
-  Deed deed(size_t run, uint32_t place) const {
-    return deeds_[run].data != nullptr ? load<Deed>(deeds_[run].data + (place * sizeof(Deed))) : Deed();
+  // Adds the CAS to a run on the home's link, which is open. The route's index must have deeds.
+  uint32_t take(VerbRun& run, const Route& route, KeyHash hash, SlotIndex first_bucket, int64_t now_ms);
+  // Call it with the reply to that CAS, in whatever epoch.
+  void note_reply(Link& link, const Route& route, const char* before) {
+    if (load<Word>(before) == mask(route)) link_ = &link;
   }
-  bool is_on(const Link& link) const { return link_.get() == &link; }
+  // Of a latch's bytes, unless it is free or damaged.
+  static std::optional<LatchWord> holder(const Route& route, const char* bytes) {
+    const Word word = load<Word>(bytes) ^ mask(route);
+    const auto holder = std::bit_cast<LatchWord>(word);
+    return word != Word{} && holder.check == holder.right_check() ? std::optional(holder) : std::nullopt;
+  }
+  RegionOffset address() const { return address_; }
+
+  // Whether it is held.
+  explicit operator bool() const { return link_ != nullptr; }
+  bool is_on(const Link& link) const { return link_ == &link; }
 
   // If a record has been sent under its deed, that must first be overwritten on the same connection.
-  void release() {
-    if (link_) let_go();
+  void release(const Route& route) {
+    if (link_ != nullptr) let_go(route);
   }
 
  private:
-  Word mask() const { return LatchWord::mask(route_->home().mask); }
-  void let_go();
+  static Word mask(const Route& route) { return LatchWord::mask(route.home().mask); }
+  void let_go(const Route& route);
 
-  std::shared_ptr<Link> link_;
-  const Route* route_ = nullptr;
+  Link* link_ = nullptr;
   RegionOffset address_{};
   Word word_;
-  Word before_;
-  std::array<Slice, kKeyBuckets> deeds_;
 };
 
 }  // namespace tessera

@@ -4,6 +4,12 @@
 
 namespace tessera {
 
+uint32_t holding_period(const Route& route) {
+  const Link* link = route.home().peer->current();
+  const uint64_t connection = link != nullptr && link->open() ? link->welcome().connection : 0;
+  return static_cast<uint32_t>(low_bits(mix((connection << 24) + route.epoch), 30)) | 1;
+}
+
 void Number::claim(Round& round, const Route& route, SlotAt seen, uint32_t fingerprint) {
   TESSERA_CHECK(seen.slot.claims() < kMaxClaims, "claims would wrap");
   route_ = &route;

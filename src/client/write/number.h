@@ -6,6 +6,10 @@
 
 namespace tessera {
 
+// A held number lapses with the epoch, and with the connection, which a copy of this process does not have.
+// This names both, and is never 0. See Hint::held_epoch.
+uint32_t holding_period(const Route& route);
+
 // The route must outlast it.
 class Number {
  public:

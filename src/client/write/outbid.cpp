@@ -74,7 +74,10 @@ void Write::after_outbid_claim() {
   const Record record = unchanged_record(base);
   if (!shard().log().has_room(shared_route(), frame_bytes(record.size()), ticket_)) return retry();
   ticket_.give_back();
-  commit_.log({shard(), route(), new_round(), latch_}, base, record, hash_, {});
+  const Commit::Setting at{shard(), route(), new_round()};
+  commit_.open(shard(), route(), shard().log().chunk_for(frame_bytes(record.size())), false);
+  commit_.log(at, entry_, base, record, hash_, false);
+  commit_.end_step(at);
   await_unfenced(State::kOutbidCommit);
 }
 

@@ -43,10 +43,6 @@ void Write::decide() {
 }
 
 void Write::take_turn() {
-  if (looks_left_ > 0 && is_among_plain_puts()) {
-    --looks_left_;
-    return wait_for_others();
-  }
   const bool is_alone = !extras_ && seen_.slot.claims() == 0 && !shard().priorities().any_is_taken();
   if (is_alone || !waits_for_its_turn()) seen_.slot.full() ? update() : insert();
 }

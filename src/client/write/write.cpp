@@ -6,21 +6,11 @@
 
 namespace tessera {
 
-const Fetched Write::kUnread;
-
-Write::Write(Party& party, const Submission& first)
-    : Row(party), hash_(first.hash), key_(first.key()), data_(first.data) {}
-
-Write::~Write() {
-  if (note_ && logged_) note_.leave(data_, key_, *logged_);
-  for (List<Submission>* requests : {&requests_, &queued_})
-    requests->clear_and_dispose(std::default_delete<Submission>());
-}
+Write::Write(Party& party, const Submission& first) : Row(party), KeyWrites(first) {}
 
 void Write::start() {
   requests_.splice(requests_.end(), queued_);
-  if (!std::ranges::any_of(requests_, needs_time) || cluster().time().is_known(begin().time))
-    return Row::start();
+  if (!lacks_time(party())) return Row::start();
   job().needs_time = true;
   resume();
 }
@@ -37,7 +27,7 @@ inline void Write::prefetch_next() const {
   pool::prefetch(ahead_.row, sizeof(Write));
   pool::prefetch(ahead_.request, sizeof(Submission));
   cluster().hints().prefetch(ahead_.hash);
-  pool::prefetch(ahead_.frame, (number_ || latch_) && !logged_ ? kStartOfFrame : 1);
+  pool::prefetch(ahead_.frame, number_ && !logged_ ? kStartOfFrame : 1);
 }
 
 // ---- States ----
@@ -48,7 +38,7 @@ void Write::step(Fetch fetch) {
     case State::kFreshStart:
       return resume();
     case State::kSlot:
-      return latch_ ? see_under_latch(shown(), latch_.deed(0, 0)) : see(shown());
+      return see(shown());
     case State::kBuckets:
       return after_buckets();
     case State::kCandidate:
@@ -181,41 +171,23 @@ void Write::damaged(std::optional<SlotIndex> slot) {
 
 void Write::applied(tessera_version version) {
   cluster().time().note_horizon(horizon_.word());
-  for (Submission& request : requests_) {
-    if (request.wrote_last) request.result.version = version;
-  }
+  give_version(version);
   end({});
 }
 
 void Write::end(Cause cause) {
   set_racing(false);
   if (extras_) contention().withdraw(route());
-  if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned))
-    engine().abandoned().add(key_, *logged_);
-  note_.cancel();
   release_memory();
-  while (!requests_.empty()) engine().finish(requests_.front(), cause, may_be_applied());
-  if (cause.status == TESSERA_OK) engine().settle_surplus();
-  engine().retire(*this, queued_);
+  end_requests(party(), cause);
+  engine().retire(*this);
 }
 
 Time Write::expire(Time now) {
-  Time next = Time::max();
-  for (List<Submission>* requests : {&requests_, &queued_}) {
-    const bool under_way = requests == &requests_;
-    for (auto place = requests->begin(); place != requests->end();) {
-      Submission& request = *place++;
-      if (request.deadline > now) {
-        next = std::min(next, request.deadline);
-        continue;
-      }
-      const bool in_doubt = under_way && may_be_applied();
-      left_a_doubt_ = left_a_doubt_ || in_doubt;
-      engine().finish(request, job().delay, in_doubt);
-      // Those that are left may need none.
-      if (under_way) job().needs_time = false;
-    }
-  }
+  const size_t under_way = requests_.size();
+  const Time next = end_late_requests(party(), now);
+  // Those that are left may need none.
+  if (requests_.size() != under_way) job().needs_time = false;
   if (requests_.empty()) job().abandoned = true;
   return next;
 }

@@ -4,7 +4,7 @@
 //
 //   write.cpp      how it begins and ends, and which step follows each state
 //   find_slot.cpp  which slot holds the key, or should
-//   deeds.cpp      how a plain put in a batch does without a claim
+//   take_over.cpp  how it goes on with a put that has left its batch
 //   turn.cpp       when to claim that slot, and when to wait for other writers
 //   claims.cpp     what to read beside the claim, of a full slot or an empty one
 //   record.cpp     what to log, and what to make of the publish
@@ -15,39 +15,38 @@
 #include "client/engine/memory_line.h"
 #include "client/engine/row.h"
 #include "client/policy/contention.h"
-#include "client/read/expiry.h"
 #include "client/write/buckets.h"
-#include "client/write/logged.h"
-#include "client/write/number.h"
-#include "client/write/plan.h"
+#include "client/write/key_writes.h"
 
 namespace tessera {
 
-class Write final : public Row {
+class Write final : public Row, public KeyWrites {
  public:
   // `first` only names the key. Requests are added to queued().
   Write(Party& party, const Submission& first);
-  ~Write() override;
 
-  // The requests that wait for those under way.
-  List<Submission>& queued() { return queued_; }
+  // take_over.cpp. For a put that has left its batch: at the start, when the home has failed it, with what
+  // its first round has shown, after waiting for a rival, or with a record that was not published.
+  Write(Party& party, KeyWrites& put);
+  void take_over() { start(); }
+  void take_over_trouble() { retry(); }
+  void take_over_slot() { see(seen_); }
+  void take_over_buckets(std::array<Slice, kKeyBuckets> buckets);
+  void take_over_claim();
+  void take_over_wait(SlotAt first_sight);
+  void take_over_record(const Publication& publication, bool has_read_slot);
+
   Time expire(Time now) override;
   void end(Cause cause) override;
   uint64_t awaited_bytes() const override { return seen_.slot.length(); }
-  // Whether it may yet apply a request that has ended as unknown.
-  bool outlives_a_request() const { return logged_ && left_a_doubt_; }
 
-  KeyHash hash() const { return hash_; }
-  Bytes key() const { return key_; }
   // Names the write that will usually step after this one, and its first request.
   void precede(const Write& next, const Submission& request) {
     ahead_ = {&next, &request, request.data.data(), next.hash_};
   }
-  Write* next_in_table = nullptr;
 
  private:
-  // What it waits for. A usual put passes through kSlot or kBuckets, one of the claims unless it finds a
-  // deed, and kCommit.
+  // What it waits for. A usual put passes through kSlot or kBuckets, one of the claims, and kCommit.
   enum class State : uint8_t {
     kFreshStart,  // A pause, or its turn to insert.
     kSlot,
@@ -145,7 +144,6 @@ class Write final : public Row {
   bool awaits_standbys(State state, Trust trust);
   bool awaits_room(State state, uint64_t bytes);
   bool awaits_horizon(State state);
-  bool serves_a_transaction() const { return std::ranges::any_of(requests_, &Submission::part); }
   void prefetch_next() const;
   Extras& extras();
   Contention& contention() { return extras().contention; }
@@ -173,17 +171,10 @@ class Write final : public Row {
   bool note_key_if_read();
   Identity identify(SlotAt seen, Fetch fetch);
   Identity identify(SlotAt seen, const Record& record);
-  bool knows_key_in(SlotAt seen);
+  bool knows_key_in(SlotAt seen) const { return KeyWrites::knows_key_in(party(), seen); }
   // The same, and its record has nothing that a write would have to carry along.
   bool knows_plain(SlotAt seen) { return !seen.slot.annotated() && knows_key_in(seen); }
   bool is_other_key(SlotAt seen) const;
-  uint32_t holding_period() const;
-
-  // deeds.cpp
-  void take_latch();
-  void see_under_latch(SlotAt seen, Deed deed);
-  bool may_use_deed(SlotAt seen);
-  void heed_latch(LatchWord holder);
 
   // turn.cpp
   void see(SlotAt seen);
@@ -220,19 +211,12 @@ class Write final : public Row {
   void release_number();
 
   // record.cpp
-  int64_t now_ms();
-  bool mark_old_attempts();
-  bool plan_has_aged();
-  void tell_the_time(PlanInput& input, Slot slot);
-  void plan(const Fetched* current, SlotAt seen);
+  void plan(const Fetched* current, SlotAt seen) { KeyWrites::plan(party(), current, seen, horizon_); }
   // Whether a request has reached its deadline since `plan_` was made.
   bool lost_a_request() const { return plan_.requests != requests_.size(); }
   void start_commit();
-  Buffer take_draft(const Record& record);
   std::optional<Publication> step_commit();
   void after_commit(const Publication& publication);
-  uint32_t own_versions_after(SlotAt base);
-  void remember_published(SlotAt published, SlotAt base);
 
   // in_doubt.cpp
   bool saw_newer_put();
@@ -252,7 +236,6 @@ class Write final : public Row {
   void start_over();
   bool has_first_sight(SlotIndex index) const;
   bool is_in_doubt() const { return logged_ && logged_->is_in_doubt(route(), shard().view()); }
-  bool may_be_applied() const { return logged_ || fate_was_hidden_; }
 
   // outbid.cpp
   [[gnu::cold]] bool awaits_abandoned_record();
@@ -263,38 +246,20 @@ class Write final : public Row {
   [[gnu::cold]] void after_outbid_claim();
   [[gnu::cold]] void step_outbid_commit();
 
-  // Stands for a record of which a plan needs nothing.
-  static const Fetched kUnread;
-
   State state_ = State::kFreshStart;
   Basis basis_ = Basis::kNone;
-  bool racing_ = false;           // See Store::is_racing().
-  bool fate_was_hidden_ = false;  // That of an earlier record, after which planning afresh was safe.
-  bool left_a_doubt_ = false;     // A request has reached its deadline, and ended as unknown.
-  uint8_t looks_left_ = 0;        // At the slot, for the put of the writer that has the key's latch.
-  uint32_t admitted_bytes_ = 0;   // For a large record that it reads.
+  bool racing_ = false;          // See Store::is_racing().
+  uint32_t admitted_bytes_ = 0;  // For a large record that it reads.
   Ahead ahead_;
-  KeyHash hash_;
-  Bytes key_;
-  List<Submission> requests_;  // Each leaves at its deadline, whatever the write is doing.
   std::unique_ptr<Extras> extras_;
   std::unique_ptr<Search> search_;
-  SlotAt seen_;  // The slot that the write is working on, as the home last showed it.
-  std::array<SlotIndex, kKeyBuckets> bucket_starts_;  // On the route of the last look_up().
-  Word shown_;                                        // Where a READ of that slot lands.
+  Word shown_;  // Where a READ of `seen_` lands.
   std::array<Slice, kKeyBuckets> buckets_;
-  Latch latch_;
   FirstSight first_;
   RecordRead read_;
   HorizonRead horizon_;
   LogWriter::Ticket ticket_;
-  Number number_;  // Set from when a claim is sent until it is released or its commit has ended.
-  Plan plan_;
   Commit commit_;
-  std::optional<Logged> logged_;
-  AbandonedRecords::Reservation note_;  // Made before the first record, and kept until the write ends.
-  Buffer data_;                         // It holds the key.
-  List<Submission> queued_;
   MemoryLine* admitted_by_ = nullptr;
 };
 
