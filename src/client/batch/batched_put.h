@@ -62,7 +62,9 @@ class BatchedPut final : public KeyWrites, public Pooled {
   void end_as_overwritten(const Party& at);
 
   // For a put that leaves before it has logged.
-  void release_latch(const Party& at) { entry_.latch.release(*at.route); }
+  void release_latch(const Party& at) {
+    if (entry_.latch) entry_.latch.release(*at.route);
+  }
   // Has `write`, which has taken its place, go on from the first round.
   void pass_on_sight(const Party& at, Write& write, const VerbRun& run) const;
   // Whether the home has shown it the slot since it began.
