@@ -45,6 +45,7 @@ class Failover {
   Task<bool> run(View surveyed) {
     // After a lapse the logs may have gone back.
     if (surveyed.active || surveyed.epoch != headway_.epoch || follows_a_lapse()) headway_ = {};
+    if (change_.log_sizer != nullptr && !surveyed.log_shrinks) co_return co_await grow_logs();
     // A planned move that finds no room must disturb nobody. After a loss, the fence starts the lease's
     // clock.
     if (!change_.forced && !co_await allocate()) co_return false;
@@ -58,7 +59,7 @@ class Failover {
     if (change_.while_sealed) co_await change_.while_sealed();
     View next = view_with_new_copies();
     if (change_.resizer != nullptr) co_await change_.resizer->finish(table_, next);
-    if (change_.log_sizer != nullptr) co_await change_.log_sizer->resize(table_, next);
+    if (change_.log_sizer != nullptr) change_.log_sizer->shrink(table_, next);
     if (change_.splitter != nullptr && !co_await change_.splitter->finish(next)) co_return false;
     if (replays()) {
       if (!co_await commit_heir(next) || !co_await replay_log()) co_return false;
@@ -288,6 +289,19 @@ class Failover {
   Task<bool> activate(View next) {
     next.active = true;
     return owner_.commit(std::move(next));
+  }
+
+  // ---- Steps 1 and 7 alone, for larger logs ----
+
+  // The new epoch only makes clients fetch the new layout. No copy, slot or number changes, so a late append
+  // or publish is as harmless as within one epoch, and nobody is cut. The ending tells writers so.
+  Task<bool> grow_logs() {
+    View grown = owner_.view();
+    if (!co_await change_.log_sizer->grow(grown) || !co_await fence(owner_.view())) co_return false;
+    View next = view_with_new_copies();
+    next.copies = std::move(grown.copies);
+    next.log_doublings = grown.log_doublings;
+    co_return co_await activate(std::move(next));
   }
 
   // ---- In place of steps 2 to 6, for a new shard or one whose copies were given up ----

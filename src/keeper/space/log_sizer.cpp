@@ -7,9 +7,12 @@ namespace {
 
 // Twice as long as folding stops for when a keeper dies.
 constexpr Duration kLogLasts = 3s;
-// A sample is the life of a chunk, which is a second by default. Each change cuts the writers' connections,
-// so a burst or a lull is no reason for one.
-constexpr int kSamplesToGrow = 10;
+// A sample is the life of a chunk, which is a second by default. Each change pauses the writers, so a
+// burst or a lull is no reason for one.
+constexpr size_t kSamplesToGrow = 10;
+// It grows to the size that so many of those called for. The least would mean growing again, since a load
+// takes time to rise, and a log that is too small holds it back.
+constexpr size_t kSamplesForASize = 3;
 constexpr int kSamplesToShrink = 600;
 // The data that must fit beside a larger log, for it to grow and to stay. It goes before homes spread.
 constexpr uint64_t kPercentToGrow = 170;
@@ -53,11 +56,19 @@ uint32_t LogSizer::doublings_for(uint64_t needed_bytes) const {
   return doublings;
 }
 
+uint32_t LogSizer::doublings_to_grow_to() const {
+  if (called_for_.size() < kSamplesToGrow) return 0;
+  std::vector<uint32_t> sorted = called_for_;
+  std::ranges::sort(sorted, std::greater());
+  return sorted[kSamplesForASize - 1];
+}
+
 void LogSizer::decide(uint64_t needed_bytes) {
   const uint32_t present = owner_.view().log_doublings;
   const uint32_t called_for = doublings_for(needed_bytes);
-  least_called_for_ = too_small_for_ == 0 ? called_for : std::min(least_called_for_, called_for);
-  too_small_for_ = least_called_for_ > present ? std::min(too_small_for_ + 1, kSamplesToGrow) : 0;
+  if (called_for_.size() == kSamplesToGrow) called_for_.erase(called_for_.begin());
+  called_for_.push_back(called_for);
+  if (std::ranges::min(called_for_) <= present) called_for_.clear();
   too_large_for_ =
       doublings_for(2 * needed_bytes) < present ? std::min(too_large_for_ + 1, kSamplesToShrink) : 0;
 
@@ -67,8 +78,7 @@ void LogSizer::decide(uint64_t needed_bytes) {
   wanted_.reset();
   if (present > 0 && (too_large_for_ == kSamplesToShrink || !fits(present, kPercentToStay)))
     wanted_ = present - 1;
-  for (uint32_t more = least_called_for_; too_small_for_ == kSamplesToGrow && more > present && !wanted_;
-       --more) {
+  for (uint32_t more = doublings_to_grow_to(); more > present && !wanted_; --more) {
     if (fits(more, kPercentToGrow)) wanted_ = more;
   }
 }
@@ -84,20 +94,10 @@ bool LogSizer::ready() const {
          is_settled();
 }
 
-Task<> LogSizer::resize(const ChunkTable& sealed, View& next) {
-  const uint32_t doublings = std::exchange(wanted_, std::nullopt).value_or(0);
-  upper_half_is_free_ = false;
-  View resized = next;
-  if (next.log_shrinks ? shrink(sealed, resized) : co_await grow(resized, doublings)) {
-    next = std::move(resized);
-  } else if (!next.log_shrinks) {
-    retry_at_ = owner_.env().now() + kAfterFailure;
-  }
-}
-
-Task<bool> LogSizer::grow(View& next, uint32_t doublings) {
-  const CopyLayout& before = owner_.layout();
-  next.log_doublings = doublings;
+Task<bool> LogSizer::grow(View& next) {
+  const Time retry_at = std::exchange(retry_at_, owner_.env().now() + kAfterFailure);
+  const CopyLayout before(next);
+  next.log_doublings = std::exchange(wanted_, std::nullopt).value_or(next.log_doublings);
   const CopyLayout after(next);
   const ChunkTable free_units(after.log_units() - before.log_units());
   for (Copy& copy : next.copies) {
@@ -108,12 +108,15 @@ Task<bool> LogSizer::grow(View& next, uint32_t doublings) {
       co_return false;
   }
   TESSERA_PROBE("log grown");
+  retry_at_ = retry_at;
   co_return true;
 }
 
 // A chunk that only a standby has was folded, or never taken.
-bool LogSizer::shrink(const ChunkTable& sealed, View& next) const {
-  if (!is_upper_half_free(sealed)) return false;
+void LogSizer::shrink(const ChunkTable& sealed, View& next) {
+  wanted_.reset();
+  upper_half_is_free_ = false;
+  if (!is_upper_half_free(sealed)) return;
   --next.log_doublings;
   next.log_shrinks = false;
   const auto end = static_cast<ptrdiff_t>(owner_.layout().extents_before_index());
@@ -121,7 +124,6 @@ bool LogSizer::shrink(const ChunkTable& sealed, View& next) const {
   for (Copy& copy : next.copies)
     copy.extents.erase(copy.extents.begin() + new_end, copy.extents.begin() + end);
   TESSERA_PROBE("log shrunk");
-  return true;
 }
 
 }  // namespace tessera

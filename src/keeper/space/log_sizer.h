@@ -26,17 +26,18 @@ class LogSizer {
   }
   Task<bool> begin_to_shrink();
 
-  // Whether it waits for a pause of the shard, in which reconfigure() calls resize().
+  // Whether it waits for a new epoch, for which reconfigure() calls one of the next two.
   bool ready() const;
+  // Ahead of the fence, because no client of the present view looks at what it adds.
+  Task<bool> grow(View& next);
   // If it cannot, it leaves `next` as it is.
-  Task<> resize(const ChunkTable& sealed, View& next);
+  void shrink(const ChunkTable& sealed, View& next);
 
  private:
   bool is_settled() const;
   uint32_t doublings_for(uint64_t needed_bytes) const;
   void decide(uint64_t needed_bytes);
-  Task<bool> grow(View& next, uint32_t doublings);
-  bool shrink(const ChunkTable& sealed, View& next) const;
+  uint32_t doublings_to_grow_to() const;
 
   ShardOwner& owner_;
   Extents& extents_;
@@ -51,9 +52,8 @@ class LogSizer {
   bool was_paced_ = true;  // Throughout.
 
   // Samples in a row.
-  int too_small_for_ = 0;
+  std::vector<uint32_t> called_for_;  // The doublings of the last few for which it was too small.
   int too_large_for_ = 0;
-  uint32_t least_called_for_ = 0;  // By the former.
 };
 
 }  // namespace tessera

@@ -205,6 +205,42 @@ void writes_outgrow_the_log(Stage& stage) {
   write_a_round(stage, writers, 400);
 }
 
+// Its record is logged in the old epoch, and published in the new one.
+void a_log_grows_past_a_slow_writer(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  ClientProcess& ann = stage.client("sword");
+  bool has_room = false;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "log grown" && !std::exchange(has_room, true))
+      stage.world.after(0s, [&] { stage.keeper().machine.pause(); });
+  });
+  for (int round = 0; round < 300 && !has_room; ++round, stage.world.run_for(30ms))
+    write_a_round(stage, writers, 400);
+  expect(has_room, "the log grows");
+  const Stage::Pending slow = stage.start(ann, putting("sword", "slow"));
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  stage.keeper().machine.resume();
+  stage.await("the log has grown", [&] { return stage.view().log_doublings > 0; });
+  write_a_round(stage, writers, 400);
+  stage.release(ann, stage.home());
+  expect(stage.finish(slow).status == TESSERA_OK, "the slow put is applied");
+  stage.world.run_for(1s);
+  expect(stage.run(stage.inspect()).total.clients_cut == 0, "no writer is cut");
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("sword", "slow");
+}
+
+void a_rising_load_grows_the_log_once(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  for (int round = 0; round < 8; ++round, stage.world.run_for(130ms)) write_a_round(stage, writers, 400);
+  write_until_the_log_has_grown(stage, writers, 400, 30ms);
+  const Epoch grown = stage.view().epoch;
+  for (int round = 0; round < 150; ++round, stage.world.run_for(30ms)) write_a_round(stage, writers, 400);
+  expect(stage.view().epoch == grown, "the log has its final size");
+}
+
 void writers_outgrow_the_log_and_leave(Stage& stage) {
   std::vector<ClientProcess*> writers(16);
   for (ClientProcess*& writer : writers) writer = &stage.client();
@@ -281,6 +317,14 @@ std::vector<Story> scheduler_stories() {
        {}},
       {"WritesOutgrowTheLog",
        writes_outgrow_the_log,
+       {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
+       {}},
+      {"ALogGrowsPastASlowWriter",
+       a_log_grows_past_a_slow_writer,
+       {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
+       {}},
+      {"ARisingLoadGrowsTheLogOnce",
+       a_rising_load_grows_the_log_once,
        {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
        {}},
       {"WritersOutgrowTheLogAndLeave",
