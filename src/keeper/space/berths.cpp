@@ -163,13 +163,18 @@ std::vector<uint32_t> overloaded_homes(const Geometry& geometry, const Group& gr
 }
 
 uint32_t count_homes(const Geometry& geometry, const Group& group, uint32_t shards, uint32_t wanted) {
+  constexpr uint64_t kLeastUsualLog = 32 * kMiB;  // See plan_geometry().
   uint64_t smallest = ~uint64_t{0};
   for (const Group::Server& server : group.listed) {
     if (server.has_berths) smallest = std::min(smallest, server.extents);
   }
-  const uint64_t extents =
-      CopyLayout(geometry, geometry.first_index_slots).extents() * shards * (geometry.m + 1);
-  const uint64_t servers = divide_up(extents, std::max<uint64_t>(smallest / 3, 1));
+  const uint64_t copy = CopyLayout(geometry, geometry.first_index_slots).extents();
+  const uint64_t usual_log =
+      std::max(kLeastUsualLog / geometry.extent_bytes, smallest / 8 / std::max(shards, 1U));
+  const uint64_t log = geometry.log_bytes / geometry.extent_bytes;
+  const uint64_t counted = std::max(copy - (log - std::min(log, usual_log)), divide_up(copy, 2));
+  const uint64_t servers =
+      divide_up(counted * shards * (geometry.m + 1), std::max<uint64_t>(smallest / 3, 1));
   return static_cast<uint32_t>(std::max<uint64_t>(wanted, servers > geometry.m + 1 ? servers : 1));
 }
 

@@ -26,7 +26,8 @@ std::vector<uint32_t> overloaded_homes(const Geometry& geometry, const Group& gr
                                        uint32_t homes);
 
 // How many servers share the homes: `wanted`, or more if the copies of an empty group would otherwise take
-// over a third of the memory of the servers that hold them.
+// over a third of the memory of the servers that hold them. Logs that were asked to be larger than usual may
+// raise that to two thirds, since one that grows by itself takes as much.
 uint32_t count_homes(const Geometry& geometry, const Group& group, uint32_t shards, uint32_t wanted);
 
 }  // namespace tessera

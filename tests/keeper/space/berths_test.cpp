@@ -146,6 +146,15 @@ TEST(Berths, ADeathMovesNoCopyThatItHasSpared) {
   }
 }
 
+TEST(Berths, ALogThatStartsAsLargeAsOneCanGrowKeepsTheHomes) {
+  View view = view_of(8, 1, std::vector<uint64_t>(10, 4096));
+  const uint64_t grown = view.geometry().most_log_bytes();
+  view.spec.geometry = plan_geometry(8, 1, 10, 1, 4096 * kMiB, 4, grown);
+  EXPECT_EQ(homes_for(view), 1);
+  view.spec.geometry = plan_geometry(8, 1, 10, 1, 4096 * kMiB, 4, 2 * grown);
+  EXPECT_GT(homes_for(view), 1) << "no server could hold them all";
+}
+
 TEST(Berths, TheHomesDoNotDependOnTheSizeOfAnIndex) {
   for_many_groups(100, [](const View& view, std::mt19937&) {
     View grown = view;
