@@ -139,6 +139,8 @@ void Cleaner::begin(SegmentState& state, bool takes_back) {
   taking_back_ = takes_back;
   crosses_ = false;
   held_back_.clear();
+  deaths_ = state.deaths;
+  std::ranges::sort(deaths_);
   state.open = false;
   state.doomed = state.is_victim = true;
   walk_.begin(state.segment.id);
@@ -177,7 +179,7 @@ Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
   const uint64_t usual_record = kRecordHeaderBytes + (totals.live_bytes / std::max<uint64_t>(totals.keys, 1));
   walk_.set_part_bytes(std::min(kPartBytes, kSlotsPerStep * usual_record));
   stripe_writer_.give_way_until(hurries ? Time::min() : Time::max());
-  if (co_await walk_.read_more(victim, scratch_, records, hand) == SegmentWalk::Result::kRead) {
+  if (co_await walk_.read_more(victim, scratch_, records, hand, deaths_) == SegmentWalk::Result::kRead) {
     if (crosses_) crossing_.note_step(began, records);
     result = co_await move_part(std::move(records), walk_.finished(victim), hand);
   }

@@ -70,8 +70,9 @@ class Cleaner {
   // Of the victim's earlier parts. They go with the next, so that a small part pads no stripe.
   std::vector<Candidate> held_back_;
   Buffer held_back_bytes_;
-  bool hurries_ = false;    // Otherwise it takes what the links have to spare.
-  bool is_behind_ = false;  // As of the choice of the victim.
+  std::vector<Death> deaths_;  // The victim's as of its choice, in order. A hand may read them during a fold.
+  bool hurries_ = false;       // Otherwise it takes what the links have to spare.
+  bool is_behind_ = false;     // As of the choice of the victim.
   bool is_fellow_ = false;
   bool taking_back_ = false;
   bool crosses_ = false;  // The victim was chosen for lying in another group.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "format/record.h"
+#include "keeper/compaction/live_records.h"
 
 namespace tessera {
 namespace {
@@ -29,7 +30,18 @@ MutableBytes SegmentWalk::passed_stripes(const Segment& segment) const {
 }
 
 Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& scratch,
-                                                 std::vector<Candidate>& records, Hand* hand) {
+                                                 std::vector<Candidate>& records, Hand* hand,
+                                                 std::span<const Death> deaths) {
+  if (!deaths.empty() && !has_met_damage() && !state.segment.damaged) {
+    const Segment segment = state.segment;
+    const Errand read = [&](ShardOwner& on) {
+      return read_past_deaths(on, segment, deaths, scratch, records);
+    };
+    const uint64_t before = next_;
+    if (co_await run_on(hand, owner_, read)) co_return Result::kRead;
+    next_ = before;
+    if (owner_.disturbed() || (hand != nullptr && hand->failed())) co_return Result::kUnreadable;
+  }
   if (hand != nullptr && !has_met_damage() && !state.segment.damaged) {
     uint64_t next = next_;
     const Segment segment = state.segment;  // A rebuild may change the original meanwhile.
@@ -62,6 +74,23 @@ Task<bool> SegmentWalk::read_unharmed(ShardOwner& on, Segment segment, Scratch& 
   const Result result = co_await walk.advance(std::move(segment), scratch, records, false);
   next = walk.next_;
   co_return result == Result::kRead && !walk.has_met_damage();
+}
+
+Task<bool> SegmentWalk::read_past_deaths(ShardOwner& on, Segment segment, std::span<const Death> deaths,
+                                         Scratch& scratch, std::vector<Candidate>& records) {
+  const uint64_t stripe_bytes = segment.stripe_bytes(on.geometry());
+  SegmentPart part{next_,
+                   std::min(segment.stripes * stripe_bytes, round_up(next_ + usual_reach(on), stripe_bytes))};
+  if (!co_await read_live_records(on, segment, deaths, part, hurries_ ? nullptr : &on.spare(), scratch,
+                                  records))
+    co_return false;
+  next_ = part.end;
+  checked_.clear();
+  co_return true;
+}
+
+uint64_t SegmentWalk::usual_reach(ShardOwner& on) const {
+  return hurries_ ? part_bytes_ : std::min(part_bytes_, on.spare().part_bytes());
 }
 
 Task<SegmentWalk::Result> SegmentWalk::look_at_more(const Segment& segment, Scratch& scratch) {
@@ -127,8 +156,7 @@ Task<bool> SegmentWalk::read_part(const Segment& segment, Scratch& scratch) {
   const uint64_t largest = largest_record(owner_.geometry());
   start_ = next_ - (next_ % stripe_bytes);
   SpareLinks* spare = hurries_ ? nullptr : &owner_.spare();
-  const uint64_t usual = hurries_ ? part_bytes_ : std::min(part_bytes_, spare->part_bytes());
-  for (const uint64_t reach : {short_reach_ != 0 ? short_reach_ : usual, largest}) {
+  for (const uint64_t reach : {short_reach_ != 0 ? short_reach_ : usual_reach(owner_), largest}) {
     const uint64_t end = std::min(filled, round_up(next_ + reach, stripe_bytes));
     part_ = scratch.resize(end - start_);
     if (!co_await owner_.reader().read_stripes(segment, start_, part_, spare)) co_return false;

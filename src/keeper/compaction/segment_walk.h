@@ -25,9 +25,10 @@ class SegmentWalk {
 
   // Reads on into `scratch`, writes its repairs to the servers, and keeps the segment's mark of damage up to
   // date. Nothing may erase the segment meanwhile. A hand reads the parts that need no repair, and only
-  // `records` then tell of them.
+  // `records` then tell of them. The same goes for the parts in which it passes over `deaths`, which must be
+  // in order.
   Task<Result> read_more(SegmentState& state, Scratch& scratch, std::vector<Candidate>& records,
-                         Hand* hand = nullptr);
+                         Hand* hand = nullptr, std::span<const Death> deaths = {});
   // The same for a segment that may be erased meanwhile. It repairs only the bytes in `scratch`.
   Task<Result> look_at_more(const Segment& segment, Scratch& scratch);
 
@@ -51,6 +52,9 @@ class SegmentWalk {
   Task<Result> advance(Segment segment, Scratch& scratch, std::vector<Candidate>& records, bool writes);
   Task<bool> read_unharmed(ShardOwner& on, Segment segment, Scratch& scratch, std::vector<Candidate>& records,
                            uint64_t& next);
+  Task<bool> read_past_deaths(ShardOwner& on, Segment segment, std::span<const Death> deaths,
+                              Scratch& scratch, std::vector<Candidate>& records);
+  uint64_t usual_reach(ShardOwner& on) const;
   Task<bool> read_part(const Segment& segment, Scratch& scratch);
   Bytes rest_from(uint64_t offset) const { return bytes_in(part_).substr(offset - start_); }
   bool is_padding(Bytes rest, uint64_t offset) const;

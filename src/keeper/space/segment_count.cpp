@@ -1,5 +1,6 @@
 // The part of SegmentTable that knows how much of each segment is live.
 #include "base/check.h"
+#include "format/frame_list.h"
 #include "format/offspring.h"
 #include "keeper/space/segment_table.h"
 
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kBetweenSteps = 2ms;
 // The census rides with the next message, which the end of a fold or of a cleaning soon brings.
 constexpr Duration kCensusMayWait = 50ms;
+// So the notes take at most 0.6% as much memory as their segments.
+constexpr uint64_t kDeathsOfACell = 8;
 
 }  // namespace
 
@@ -178,11 +181,29 @@ void SegmentTable::replace(SlotIndex index, std::optional<Slot> before, Slot aft
     doubtful_bytes_ += after.full() ? after.length() : 0;
     return;
   }
+  note_death(*before, after);
   count(*before, false, totals_, &SegmentState::live_bytes);
   count(after, true, totals_, &SegmentState::live_bytes);
   if (counted() || owner_.layout().index().point_of(index) >= counted_up_to_) return;
   count(*before, false, recounted_, &SegmentState::recounted_bytes);
   count(after, true, recounted_, &SegmentState::recounted_bytes);
+}
+
+// The live index has shown `after`, so cleaning would drop the older record.
+void SegmentTable::note_death(Slot before, Slot after) {
+  const Geometry& geometry = owner_.geometry();
+  if (!before.full() || before.lost() || !before.fits(after.version()) ||
+      before.version() >= after.version() || in_log(geometry, before.address()) ||
+      before.length() < least_listed_frame(geometry))
+    return;
+  const SegmentPlace place = segment_place(geometry, before.address());
+  SegmentState* state = find(place.id);
+  if (state == nullptr ||
+      state->deaths.size() >= geometry.segment_bytes() / geometry.cell_bytes * kDeathsOfACell)
+    return;
+  state->deaths.push_back({static_cast<uint32_t>(place.offset / kRecordAlignment),
+                           static_cast<uint32_t>(before.length()),
+                           static_cast<uint32_t>(uint64_t{before.version()})});
 }
 
 void SegmentTable::count(Slot slot, bool add, Census::Totals& totals, uint64_t SegmentState::* live_bytes) {

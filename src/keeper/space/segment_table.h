@@ -9,6 +9,16 @@
 
 namespace tessera {
 
+// A record that a later version has replaced in the checkpoint. See compaction/live_records.h.
+struct Death {
+  uint32_t offset_units;  // In the segment, in units of kRecordAlignment.
+  uint32_t length;        // See Slot::length().
+  uint32_t version;       // Its low bits.
+
+  uint64_t offset() const { return offset_units * kRecordAlignment; }
+  friend auto operator<=>(const Death&, const Death&) = default;
+};
+
 struct SegmentState {
   Segment segment;
   Time born;
@@ -29,6 +39,7 @@ struct SegmentState {
   bool being_swept = false;              // Until that sweep ends, `expiring` is incomplete.
   uint64_t swept_bytes = 0;              // That had expired when sweeps took them out of `expiring`.
   uint64_t expired_bytes = 0;            // Those, and the ones still in it. Some may have died earlier.
+  std::vector<Death> deaths;             // Some of those that this keeper has seen, in no order.
   uint64_t recounted_bytes = 0;          // The live bytes that a count under way has found so far.
 
   uint64_t filled_bytes(const Geometry& geometry) const {
@@ -115,6 +126,7 @@ class SegmentTable {
   std::string encode_entry(uint32_t id) const;
   void write_entry(Round& round, const Copy& copy, uint32_t id, const std::string& entry);
   void count(Slot slot, bool add, Census::Totals& totals, uint64_t SegmentState::* live_bytes);
+  void note_death(Slot before, Slot after);
   Census census_of(const View& view) const;
   void write_census(const Copy& copy, uint64_t offset, Bytes bytes);
 

@@ -170,6 +170,89 @@ TEST_F(Jobs, CleaningFreesASegmentOfGarbageAndKeepsItsLiveRecord) {
   EXPECT_EQ(slots_of(standby()), slots_of(owner.home()));
 }
 
+// A segment starts with a dead record, and has a live one of 32 bytes just behind that.
+class Deaths : public Jobs {
+ protected:
+  static constexpr uint64_t kDeadBytes = 4104;  // Its slot says 4160.
+
+  void SetUp() override {
+    put("shield", std::string(kDeadBytes - kRecordHeaderBytes - 6, '.'));
+    sword = put("sword", "s").index;
+    move_both_at_once();
+    fold_all();
+    victim = &segments.all().begin()->second;
+    victim->open = false;
+    put("shield", "new");
+    fold_all();
+    ASSERT_EQ(segment_place(owner.geometry(), live_slot(sword).address()).offset, kDeadBytes);
+    ASSERT_EQ(victim->deaths.size(), 1);
+  }
+
+  // A fold would take them one at a time, and pad the first one's stripe.
+  void move_both_at_once() {
+    ASSERT_TRUE(cluster.run(folder.poll()));
+    const std::array<uint32_t, 2> heads{0, ChunkEntry(folder.chunk_table().front()).units()};
+    std::vector<ChunkBytes> chunks;
+    ASSERT_TRUE(
+        cluster.run(read_chunks(owner, standby(), folder.chunk_table(), heads, false, scratch, chunks)));
+    std::vector<Candidate> records;
+    for (const ChunkBytes& chunk : chunks)
+      chunk.for_each_record(owner.codec(), false,
+                            [&](Bytes bytes, RecordAddress at) { records.push_back({bytes, at}); });
+    StripeWriter writer(owner, segments, extents, &Report::folded_bytes);
+    ASSERT_EQ(cluster.run(writer.move_live(records)), StripeWriter::Result::kMoved);
+  }
+
+  // Returns how many bytes of the dead value were sent.
+  uint64_t clean() {
+    uint64_t sent = 0;
+    cluster.network.on_send = [&](const Machine& /*from*/, const Machine& /*to*/, Bytes bytes) {
+      sent += std::ranges::count(bytes, '.');
+    };
+    const uint32_t id = victim->segment.id;
+    Cleaner cleaner(owner, segments, extents, scratch);
+    while (segments.find(id) != nullptr && cleaner.due(Cleaner::Mood::kShortOfMemory) && !HasFailure())
+      EXPECT_EQ(cluster.run(cleaner.clean_more()), StripeWriter::Result::kMoved);
+    cluster.network.on_send = nullptr;
+    EXPECT_EQ(segments.find(id), nullptr);
+    return sent;
+  }
+
+  SlotIndex sword{};
+  SegmentState* victim = nullptr;
+};
+
+TEST_F(Deaths, SpareCleaningTheirBytes) {
+  EXPECT_LT(clean(), kDeadBytes / 20);
+  EXPECT_EQ(folded_value(live_slot(sword)), "s");
+}
+
+TEST_F(Deaths, OfAnEarlierSegmentWithThatIdLoseNoRecord) {
+  const auto version = static_cast<uint32_t>(uint64_t{live_slot(sword).version()});
+  victim->deaths.push_back({kDeadBytes / kRecordAlignment, 30, version + 1});
+  clean();
+  EXPECT_EQ(folded_value(live_slot(sword)), "s");
+}
+
+TEST_F(Deaths, WhoseHeaderIsDamagedHideNoRecord) {
+  const Column& column = victim->segment.columns[0];
+  char* header = &cluster.servers.at(column.member - 1).region()[owner.reader().address(column, 0)];
+  header[16] ^= 16;
+  ASSERT_EQ(RecordCodec::peek_size(header), kDeadBytes + 32);
+  clean();
+  EXPECT_EQ(folded_value(live_slot(sword)), "s");
+}
+
+TEST_F(Deaths, AreReadWholeWhileAColumnIsLost) {
+  const auto lost =
+      std::ranges::find_if(victim->segment.columns, [](Column column) { return column.member > 2; });
+  ASSERT_LT(lost - victim->segment.columns.begin(), 2) << "the test needs a column of data";
+  cluster.servers.at(lost->member - 1).kill();
+  owner.mark_down(lost->member);
+  clean();
+  EXPECT_EQ(folded_value(live_slot(sword)), "s");
+}
+
 TEST_F(Jobs, AReplayOfTheLogBringsACheckpointUpToTheLiveIndex) {
   put("sword", "blunt");
   fold_all();

@@ -10,7 +10,7 @@ Layout small_layout() {
   layout.spec.geometry = {.k = 2,
                           .m = 1,
                           .shards = 2,
-                          .max_value_bytes = 400,
+                          .max_value_bytes = 4 * kKiB,
                           .view_bytes = 4 * kKiB,
                           .max_segments = 16,
                           .extent_bytes = 4 * kKiB,
@@ -104,15 +104,18 @@ SlotAt JobTest::put(Bytes key, Bytes value) {
                       .place = owner.layout().place_of(hash, index),
                       .key = key,
                       .value = value};
-  const uint32_t unit = next_unit_++;
+  const auto units =
+      static_cast<uint32_t>(divide_up(frame_bytes(record.size()), owner.geometry().log_unit_bytes));
+  const uint32_t unit = std::exchange(next_unit_, next_unit_ + units);
   const uint64_t nonce = 1000 + unit;
   const RecordAddress start{unit * owner.geometry().log_unit_bytes};
   const Buffer frame = owner.codec().encode_frame(record);
   RecordCodec::mark_frame(frame.writable(), nonce, 0);
-  const Word entry = ChunkEntry::opened(nonce, 1, 1).closed(frame.size()).word();
+  ChunkTable entries(units, ChunkEntry::opened(nonce, 0, 1).closed(frame.size()).word());
+  entries.front() = ChunkEntry::opened(nonce, units, 1).closed(frame.size()).word();
   for (const Copy& copy : owner.view().copies) {
     EXPECT_TRUE(cluster.run(write_bytes(owner, copy, owner.layout().log(start), frame.bytes())));
-    EXPECT_TRUE(cluster.run(write_words(owner, copy, CopyLayout::chunk_entry(unit), {entry})));
+    EXPECT_TRUE(cluster.run(write_words(owner, copy, CopyLayout::chunk_entry(unit), entries)));
   }
   const Slot slot = record.to_slot(hash.fingerprint(), start + kFrameHeadBytes);
   set_slot(owner.home(), index, slot);
