@@ -140,7 +140,8 @@ Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, 
 
 Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
                        std::span<const uint32_t> heads, bool whole, Scratch& scratch,
-                       std::vector<ChunkBytes>& chunks, Time gives_way_until) {
+                       std::vector<ChunkBytes>& chunks, Time gives_way_until,
+                       std::span<const FramesToSkip> skips) {
   const Geometry& geometry = owner.geometry();
   const auto size_of = [&](uint32_t head) {
     const ChunkEntry entry = entry_of_chunk(table, head);
@@ -170,7 +171,16 @@ Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& ta
     // Ahead of the bytes, which an open chunk's owner may still be writing.
     if (!chunk.entry.used() && !TESSERA_MUTANT(no_chunk_fill))
       read(owner.layout().chunk_fill(head), mutable_bytes_of(chunk.fill));
-    read(owner.layout().log(chunk.address), chunk.bytes);
+    if (!skips.empty()) chunk.skipped = skips[i];
+    uint64_t offset = 0;
+    const auto read_up_to = [&](uint64_t end) {
+      read(owner.layout().log(chunk.address) + offset, chunk.bytes.subspan(offset, end - offset));
+    };
+    for (const FramePlace frame : chunk.skipped) {
+      read_up_to(frame.offset);
+      offset = frame.offset + frame.size;
+    }
+    read_up_to(chunk.bytes.size());
   }
   co_return co_await round.carry();
 }

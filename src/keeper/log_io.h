@@ -21,12 +21,19 @@ ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head);
 // Cuts the owners of these open entries, and closes them.
 Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units);
 
+struct FramePlace {
+  uint64_t offset;  // In the chunk.
+  uint64_t size;
+};
+using FramesToSkip = std::vector<FramePlace>;
+
 // A chunk's bytes, and the records in them.
 struct ChunkBytes {
   RecordAddress address{};
   ChunkEntry entry;
   MutableBytes bytes;
-  ChunkFill fill;  // Read only if the entry does not say how much is used.
+  ChunkFill fill;                       // Read only if the entry does not say how much is used.
+  std::span<const FramePlace> skipped;  // These were not read, so the chunk cannot be examined or repaired.
 
   std::vector<Frame> examine(const RecordCodec& codec) const {
     return examine_chunk(codec, entry, bytes, fill);
@@ -38,10 +45,17 @@ struct ChunkBytes {
   bool for_each_record(const RecordCodec& codec, bool repair, auto visit) const {
     uint64_t offset = 0;
     if (!repair && entry.used()) {
-      for (; const auto size = RecordCodec::frame_size(bytes_in(bytes), entry.nonce(), offset);
-           offset += *size)
-        visit(record_of_frame(bytes_in(bytes).substr(offset, *size)), address + offset + kFrameHeadBytes);
-      return offset == entry.used();
+      const auto visit_up_to = [&](uint64_t end) {
+        const Bytes read = bytes_in(bytes).substr(0, end);
+        for (; const auto size = RecordCodec::frame_size(read, entry.nonce(), offset); offset += *size)
+          visit(record_of_frame(read.substr(offset, *size)), address + offset + kFrameHeadBytes);
+        return offset == end;
+      };
+      for (const FramePlace frame : skipped) {
+        if (!visit_up_to(frame.offset)) return false;
+        offset += frame.size;
+      }
+      return visit_up_to(*entry.used());
     }
     const std::vector<Frame> frames = examine(codec);
     for (const Frame& frame : frames) {
@@ -51,10 +65,12 @@ struct ChunkBytes {
   }
 };
 
-// Reads the chunks that start at these units. With `whole`, also what their owners left unused.
+// Reads the chunks that start at these units. With `whole`, also what their owners left unused. `skips` is
+// empty or has a list for each, and must outlive `chunks`.
 Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
                        std::span<const uint32_t> heads, bool whole, Scratch& scratch,
-                       std::vector<ChunkBytes>& chunks, Time gives_way_until = Time::min());
+                       std::vector<ChunkBytes>& chunks, Time gives_way_until = Time::min(),
+                       std::span<const FramesToSkip> skips = {});
 
 // Finds the frames of a chunk that was read from `copy`, and writes back those that their trailers repair.
 Task<bool> repair_frames(ShardOwner& owner, const Copy& copy, const ChunkBytes& chunk,

@@ -8,13 +8,14 @@ namespace tessera {
 
 Chunk::Chunk(SendScheduler& sender, std::shared_ptr<Route> route,
              std::span<const std::shared_ptr<Link>> links, uint32_t first_unit, uint32_t units,
-             uint64_t unit_bytes, uint64_t nonce, bool slow)
+             const Geometry& geometry, uint64_t nonce, bool slow)
     : sender_(sender),
       route_(std::move(route)),
       first_unit_(first_unit),
       units_(units),
-      unit_bytes_(unit_bytes),
+      unit_bytes_(geometry.log_unit_bytes),
       nonce_(nonce),
+      least_listed_(least_listed_frame(geometry)),
       slow_(slow) {
   for (const std::shared_ptr<Link>& each : links) copies_.push_back({each});
 }
@@ -31,8 +32,10 @@ void Chunk::for_each_entry(auto visit, uint32_t most_units) const {
 }
 
 void Chunk::close() {
+  const bool was_broken = broken();
   if (std::exchange(closed_, true)) return;
   queue_fill();  // Nothing may be written behind the close.
+  if (!was_broken) queue_list();
   for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
     const ChunkEntry latest = open.units() > 0 && announced_fill_ ? open.with_fill() : open;
     if (!link.failed()) return link.cas(address, latest.word() ^ mask, latest.closed(used_).word() ^ mask);
@@ -75,6 +78,7 @@ bool Chunk::was_free(const PooledVector<Word>& before) const {
 RecordAddress Chunk::append(Round& round, const Buffer& frame) {
   TESSERA_INVARIANT(6, !closed_ && frame.size() <= room(), closed_, frame.size(), room());
   TESSERA_INVARIANT(6, first_unit_ + units_ <= route_->layout.log_units(), first_unit_, units_);
+  sizes_.emplace_back(frame.size());
   RecordCodec::mark_frame(frame.writable(), nonce_, used_);
   const RecordAddress address = RecordAddress{first_unit_ * unit_bytes_} + used_;
   used_ += frame.size();
@@ -100,7 +104,7 @@ void Chunk::queue_fill() {
   const RecordAddress end = RecordAddress{first_unit_ * unit_bytes_} + used_;
   for (size_t i = 0; i < copies_.size(); ++i) {
     const Copy& copy = route_->replicas[i].copy;
-    if (room() > 0) link(i).write_on(layout.locate(copy, layout.log(end)), bytes_of(fill.stop()), {});
+    if (used_ < size()) link(i).write_on(layout.locate(copy, layout.log(end)), bytes_of(fill.stop()), {});
     link(i).write(layout.locate(copy, layout.chunk_fill(first_unit_)), bytes_of(fill));
   }
   if (!announced_fill_ && !TESSERA_MUTANT(fill_unannounced)) {
@@ -111,6 +115,20 @@ void Chunk::queue_fill() {
     announced_fill_ = true;
   }
   filled_ = used_;
+}
+
+// A fold reads a standby.
+void Chunk::queue_list() {
+  const uint64_t at = list_offset(used_);
+  if (sizes_.empty() || at >= size() || used_ < sizes_.size() * least_listed_) return;
+  const Bytes list = bytes_in(std::span(sizes_)).substr(0, size() - at);
+  const CopyOffset start = route_->layout.log(RecordAddress{first_unit_ * unit_bytes_} + at);
+  for (size_t i = 1; i < copies_.size(); ++i) {
+    route_->layout.for_each_part(route_->replicas[i].copy, start, list.size(),
+                                 [&](RegionOffset address, uint64_t offset, uint64_t length) {
+                                   link(i).write(address, list.substr(offset, length));
+                                 });
+  }
 }
 
 }  // namespace tessera

@@ -6,6 +6,7 @@
 
 #include "client/routing/route.h"
 #include "format/chunk.h"
+#include "format/frame_list.h"
 
 namespace tessera {
 
@@ -22,7 +23,7 @@ struct FrameEnd {
 class Chunk final : StepHook {
  public:
   Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links,
-        uint32_t first_unit, uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow);
+        uint32_t first_unit, uint32_t units, const Geometry& geometry, uint64_t nonce, bool slow);
   Chunk(const Chunk&) = delete;
   ~Chunk() {
     try {
@@ -54,7 +55,9 @@ class Chunk final : StepHook {
     return closed_ || std::ranges::any_of(copies_, [](const OnCopy& copy) { return copy.link->failed(); });
   }
   uint64_t size() const { return units_ * unit_bytes_; }
-  uint64_t room() const { return size() - used_; }
+  uint64_t room() const { return size() - used_ - kept_for_list_; }
+  // Frames of one size might otherwise fill every chunk to its end. It takes less than a unit.
+  void keep_room_for_list() { kept_for_list_ = std::min(list_offset(size() / 512), unit_bytes_ / 2); }
 
  private:
   struct OnCopy {
@@ -65,6 +68,7 @@ class Chunk final : StepHook {
   void for_each_entry(auto visit, uint32_t most_units = ChunkEntry::kMaxUnits) const;
   void before_step() override { queue_fill(); }
   void queue_fill();
+  void queue_list();
 
   SendScheduler& sender_;
   std::shared_ptr<Route> route_;
@@ -73,11 +77,14 @@ class Chunk final : StepHook {
   uint32_t units_;
   uint64_t unit_bytes_;
   uint64_t nonce_;
+  uint64_t least_listed_;
+  uint64_t kept_for_list_ = 0;
   uint64_t used_ = 0;
   uint64_t filled_ = 0;  // What the last fill that was queued says.
   bool slow_;
   bool announced_fill_ = false;
   bool closed_ = false;
+  PooledVector<ListedSize> sizes_;
 };
 
 }  // namespace tessera

@@ -217,7 +217,8 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
                     4 * links_[0]->round_trip(now) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
   const auto taken = std::allocate_shared<Chunk>(
       pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
-      run.units, shard_.geometry().log_unit_bytes, low_bits(random.next(), ChunkEntry::kNonceBits), slow);
+      run.units, shard_.geometry(), low_bits(random.next(), ChunkEntry::kNonceBits), slow);
+  if (needed <= 1 && run.units > 1) taken->keep_room_for_list();
   being_taken_ = taken;
   PooledVector<Word> before;
   boost::container::small_vector<Signs, 3> signs(links_.size());

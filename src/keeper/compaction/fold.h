@@ -63,7 +63,10 @@ class LogFolder {
     Scratch scratch;
     std::vector<Candidate> records;
     std::vector<RecordAddress> notes;
-    bool whole = true;  // No damage has been seen among the frames.
+    uint64_t skipped_frames = 0;
+    uint64_t skipped_bytes = 0;
+    bool skips_dead_frames = false;  // Its last fold found enough of them.
+    bool whole = true;               // No damage has been seen among the frames.
   };
 
   std::vector<uint32_t> choose_chunks(bool has_hands);

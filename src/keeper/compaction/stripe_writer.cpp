@@ -30,6 +30,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
   moves.clear();
   expired_.clear();
   pending_.clear();
+  dead_bytes_ = 0;
   const int64_t wall_ms = on.cluster_ms();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
@@ -41,6 +42,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
       on.suspect_slots().insert(index);
       return Result::kDamagedSlot;
     }
+    if (live.version() != header.version) dead_bytes_ += bytes.size();
     // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
     if (live.version() != header.version || (live.lost() && !in_log(owner_.geometry(), address))) continue;
     if (!live.full()) {

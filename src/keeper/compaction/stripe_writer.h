@@ -45,6 +45,8 @@ class StripeWriter {
   void list_saved_slots(std::vector<SlotAt>* list) { saved_slots_ = list; }
   // By how many bytes the records in the checkpoints have grown through this writer, since the last call.
   int64_t take_growth() { return std::exchange(growth_, 0); }
+  // Of the last candidates, those whose slots had moved on.
+  uint64_t dead_bytes() const { return dead_bytes_; }
   // Points the slots at these records of a segment again, if they have been moved to the segment `from`. It
   // needs no room.
   Task<bool> take_back(std::span<const Candidate> candidates, uint32_t from);
@@ -98,6 +100,7 @@ class StripeWriter {
   Reaper* reaper_;
   std::vector<SegmentTail::Run> runs_;  // Whose records no slot points at yet.
   int64_t growth_ = 0;
+  uint64_t dead_bytes_ = 0;
   bool sorts_ = false;  // The shard is to split.
   std::vector<SlotAt>* saved_slots_ = nullptr;
   std::vector<Candidate>* held_back_ = nullptr;

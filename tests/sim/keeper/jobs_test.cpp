@@ -1,7 +1,9 @@
 // Each of a keeper's main jobs, run alone.
 #include <gmock/gmock.h>
 
+#include "format/frame_list.h"
 #include "keeper/compaction/clean.h"
+#include "keeper/compaction/dead_frames.h"
 #include "keeper/compaction/fold.h"
 #include "keeper/failover/checkpoint.h"
 #include "keeper/failover/log_transfer.h"
@@ -43,6 +45,41 @@ TEST_F(Jobs, AFoldMovesOnlyLiveRecordsIntoStripesAndTellsTheCheckpoint) {
   EXPECT_EQ(segments.totals().keys, 2);
   ASSERT_EQ(segments.all().size(), 1);
   EXPECT_LT(segments.all().begin()->second.filled_bytes(owner.geometry()), 300);
+}
+
+TEST_F(Jobs, AFrameIsSkippedOnlyOnTheWordOfASoundHeaderAndSlot) {
+  const SlotAt first = put("sword", std::string(400, 'x'));
+  const uint64_t size = frame_bytes(kRecordHeaderBytes + 405);
+  const auto in_chunk = [&](uint64_t offset) {
+    return &cluster.servers.at(standby().member - 1)
+                .region()[owner.layout().locate(standby(), owner.layout().log(RecordAddress{offset}))];
+  };
+  ChunkTable table;
+  ASSERT_TRUE(cluster.run(read_chunk_table(owner, owner.home(), table)));
+  const auto is_skipped = [&] {
+    const uint32_t head = 0;
+    std::vector<FramesToSkip> dead;
+    EXPECT_TRUE(cluster.run(find_dead_frames(owner, standby(), table, {&head, 1}, dead)));
+    return !dead.at(0).empty();
+  };
+  store(in_chunk(list_offset(size)), ListedSize(size));
+  EXPECT_FALSE(is_skipped()) << "it is live";
+  const SlotVersion far{first.slot.version() + (uint64_t{1} << 40)};
+  set_slot(owner.home(), first.index, Slot::of_record(far, 1, first.slot.address(), 100, {}));
+  EXPECT_FALSE(is_skipped()) << "its slot is damaged, and passes its check";
+
+  set_slot(owner.home(), first.index, first.slot);
+  put("sword", "sharp");
+  EXPECT_TRUE(is_skipped());
+  for (uint64_t offset = 0; offset < kFrameKeyAt; ++offset) {
+    *in_chunk(offset) ^= 1;
+    EXPECT_FALSE(is_skipped()) << "its header is damaged at " << offset;
+    *in_chunk(offset) ^= 1;
+  }
+  for (const uint64_t wrong : {uint64_t{0}, size - 8, size + 8}) {
+    store(in_chunk(list_offset(size)), ListedSize(wrong));
+    EXPECT_FALSE(is_skipped()) << "its list says " << wrong;
+  }
 }
 
 TEST_F(Jobs, AFoldThatCannotReachTheCheckpointLeavesTheRecordInTheLog) {

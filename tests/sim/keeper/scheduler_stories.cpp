@@ -55,6 +55,24 @@ void cleaning_in_small_parts_comes_to_an_end(Stage& stage) {
   expect(!cleans, "an idle shard stops cleaning");
 }
 
+void a_fold_reads_few_dead_frames(Stage& stage) {
+  stage.must_reach("dead frame skipped");
+  ClientProcess& client = stage.client();
+  constexpr uint64_t kPuts = 600;
+  const Machine* standby = &stage.standby().machine;
+  uint64_t read = 0;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from == standby && &to == &stage.keeper().machine) read += std::ranges::count(bytes, '.');
+  };
+  for (uint64_t put = 0; put < kPuts; ++put)
+    stage.put(client, item(put % 20 == 0 ? put : 1 + (put % 3)), fmt::format("{:.<500}", put));
+  stage.until_folded();
+  stage.network.on_send = nullptr;
+  expect(read < kPuts * 500 / 3, "a fold leaves most overwritten values unread");
+  stage.home().kill();
+  stage.until_failover();
+}
+
 // Most of the votes are with servers that hold nothing, so only the keeper's commits are held up.
 void withhold_quorum(Stage& stage, bool withholds) {
   for (const ServerProcess& server : stage.servers) {
@@ -283,6 +301,10 @@ std::vector<Story> scheduler_stories() {
        folds_run_between_the_steps_of_an_index_copy,
        {.fold_age_ms = 1, .slots = 512, .log_bytes = 32 * kKiB},
        {"copy_beside_fold"}},
+      {"AFoldReadsFewDeadFrames",
+       a_fold_reads_few_dead_frames,
+       {.log_bytes = 128 * kKiB, .log_unit_bytes = 4 * kKiB},
+       {}},
       {"AHomeCrashesBehindAFillingLog", a_home_is_lost_behind_a_filling_log<true>, kRoomy, {}},
       {"AHomeIsPausedBehindAFillingLog", a_home_is_lost_behind_a_filling_log<false>, kRoomy, {}},
       {"TheHeirFoldsAndCrashesAndThePausedHomeWakes",
