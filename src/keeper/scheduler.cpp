@@ -216,21 +216,26 @@ bool Scheduler::folding_due() {
          (!budget_.overdrawn() || cleaning_is_stuck());
 }
 
+Task<bool> Scheduler::poll() {
+  // A report that is newer than a write must count it in the log, unless it has been folded.
+  const int64_t began_at_ms = owner_.cluster_ms();
+  if (!co_await folder_.poll() || !co_await resizer_.estimate_logged_keys(folder_.log_bytes()))
+    co_return false;
+  folder_.pace_inserts(resizer_.insert_pace(folder_.chunk_table(), folder_.paces_writers()));
+  polled_at_ms_ = began_at_ms;
+  queue_report();
+  log_sizer_.observe(folder_.chunk_table(), folder_.taken_in_all(), folder_.paces_writers());
+  co_return true;
+}
+
 Task<bool> Scheduler::poll_or_fold() {
   if (owner_.env().now() >= folder_.next_poll()) {
-    // A report that is newer than a write must count it in the log, unless it has been folded.
-    const int64_t began_at_ms = owner_.cluster_ms();
-    if (!co_await folder_.poll() || !co_await resizer_.estimate_logged_keys(folder_.log_bytes()))
-      co_return false;
-    folder_.pace_inserts(resizer_.insert_pace(folder_.chunk_table(), folder_.paces_writers()));
-    polled_at_ms_ = began_at_ms;
-    queue_report();
+    if (!co_await folder_.glance() || (folder_.tables_are_due() && !co_await poll())) co_return false;
     const Word call = folder_.call();
     answer_call(call);
     if (static_cast<Call>(call.low) == Call::kFreeLatch &&
         !co_await free_stale_latches(owner_, static_cast<SlotIndex>(call.low >> 8)))
       co_return false;
-    log_sizer_.observe(folder_.chunk_table(), folder_.taken_in_all(), folder_.paces_writers());
   }
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();

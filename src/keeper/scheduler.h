@@ -62,6 +62,7 @@ class Scheduler {
   bool may_move_records() const { return !has_retired_copies_; }
   bool cleaning_is_stuck() const;
   bool folding_due();
+  Task<bool> poll();
   Task<bool> poll_or_fold();
   bool cleaning_due();
   Cleaner::Mood cleaning_mood() const;

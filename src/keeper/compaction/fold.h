@@ -17,9 +17,14 @@ class LogFolder {
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();
-  // The home's call word, as the last poll saw it.
+  // Under a steady load most polls would cost more than they tell. In place of those, this reads the home's
+  // signs and a sample of its table. It does nothing while the tables are due.
+  Task<bool> glance();
+  bool tables_are_due() const;
+  // The home's call word, as the last poll or glance saw it.
   Word call() const { return call_; }
   const ChunkTable& chunk_table() const { return home().table; }
+  // Or the next glance.
   Time next_poll() const { return next_poll_; }
 
   // Whether chunks have waited long enough, or the log is filling.
@@ -83,6 +88,8 @@ class LogFolder {
   void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
                            Time until);
   void schedule_poll();
+  Duration longest_interval() const;
+  void read_signs(Round& round);
   Duration leeway() const;
   Task<bool> watch_home();
   uint64_t free_bytes() const;
@@ -119,6 +126,7 @@ class LogFolder {
   Time cut_at_;
   int cuts_in_a_row_ = 0;
   Time next_poll_;
+  Time tables_due_at_;
   Time last_write_;
   Time flooded_until_;
   LogSigns signs_;

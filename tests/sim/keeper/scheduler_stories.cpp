@@ -186,6 +186,43 @@ void keys_of_an_earlier_keeper_expire_beside_a_stream_of_others(Stage& stage) {
   expect(stage.run(stage.inspect()).total.keys < kInherited / 4, "the inherited keys have been freed");
 }
 
+void a_steady_load_has_few_polls_and_a_burst_is_seen(Stage& stage) {
+  stage.must_reach("glance at the log");
+  ClientProcess& client = stage.client();
+  const uint64_t table_bytes = CopyLayout(stage.view()).log_units() * kWordBytes;
+  const Machine* standby = &stage.standby().machine;
+  const auto put_for = [&](Duration time) {
+    for (const Duration end = stage.world.now() + time; stage.world.now() < end; stage.world.run_for(100ms))
+      stage.put(client, "sword", "sharp");
+  };
+  put_for(3s);
+  uint64_t read = 0;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from == standby && &to == &stage.keeper().machine) read += bytes.size();
+  };
+  put_for(10s);
+  stage.network.on_send = nullptr;
+  expect(read < 35 * table_bytes, "the table is not read five times a second");
+
+  // The burst comes just after a poll.
+  for (bool polled = false; !polled;) {
+    stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+      polled |= &from == &stage.home().machine && &to == &stage.keeper().machine &&
+                bytes.size() > table_bytes * 3 / 4;
+    };
+    stage.put(client, "sword", "sharp");
+    stage.world.run_for(20ms);
+  }
+  stage.network.on_send = nullptr;
+  const Duration began = stage.world.now();
+  std::vector<Stage::Pending> burst;
+  for (int key = 0; key < 130; ++key)
+    burst.push_back(stage.start(client, putting(item(key), std::string(500, 'v'))));
+  stage.until_probe("stripes written");
+  expect(stage.world.now() < began + 350ms, "a burst is folded after one glance");
+  for (const Stage::Pending& put : burst) stage.finish(put);
+}
+
 // ---- Logs that change size ----
 
 // Each writer puts one of its keys, and then reads another.
@@ -336,6 +373,16 @@ std::vector<Story> scheduler_stories() {
       {"FoldingGoesOnBesideASlowRebuild",
        folding_goes_on_beside_a_slow_rebuild,
        {.fold_age_ms = 1, .slots = 2048, .max_segments = 256},
+       {}},
+      {"ASteadyLoadHasFewPollsAndABurstIsSeen",
+       a_steady_load_has_few_polls_and_a_burst_is_seen,
+       {.fold_age_ms = 60'000,
+        .open_chunk_ms = 300,
+        .slots = 512,
+        .log_bytes = 128 * kKiB,
+        .log_unit_bytes = 128,
+        .extent_bytes = 16 * kKiB,
+        .region_bytes = kMiB},
        {}},
       {"WritesOutgrowTheLog",
        writes_outgrow_the_log,
