@@ -7,6 +7,21 @@
 #include "keeper/space/placement.h"
 
 namespace tessera {
+namespace {
+
+constexpr uint64_t kCellsAtOnce = 128;  // The largest slice of SpareLinks.
+constexpr size_t kRecordsAhead = 2;
+
+void prefetch_record(Bytes bytes) { pool::prefetch(bytes.data(), std::min(bytes.size(), 2 * kKiB)); }
+
+// Of a piece of some work, which lies between those shares of it. A round plans to take three quarters of its
+// time, and so do the pieces together.
+Time deadline_of_piece(Time start, Time deadline, double from, double to) {
+  if (deadline == Time::max() || deadline <= start) return deadline;
+  return start + std::chrono::duration_cast<Duration>((deadline - start) * (to - (from / 4)));
+}
+
+}  // namespace
 
 Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> candidates, Hand* hand) {
   const Result result = co_await copy_and_publish(candidates, hand);
@@ -261,10 +276,8 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves, Ha
     const std::span<Move> taken = moves.first(count);
     give_addresses(*run, taken);
     const Segment segment = run->state->segment;
-    const bool sent = co_await run_on(hand, owner_, [&](ShardOwner& on) {
-      pack(on, segment, *run, taken);
-      return send_stripes(on, segment, *run);
-    });
+    const bool sent = co_await run_on(
+        hand, owner_, [&](ShardOwner& on) { return pack_and_send(on, segment, *run, taken); });
     if (!co_await tail_->finish(*run, sent)) co_return Result::kInterrupted;
     owner_.count(moved_bytes_, size);
     moves = moves.subspan(count);
@@ -284,45 +297,72 @@ void StripeWriter::give_addresses(const SegmentTail::Run& run, std::span<Move> m
   }
 }
 
-// A stripe's parity is computed as soon as it is full, while it is still cached.
-void StripeWriter::pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
-                        std::span<const Move> moves) {
-  const Geometry& geometry = on.geometry();
-  const uint64_t stripe_bytes = segment.stripe_bytes(geometry);
-  const uint64_t parity_bytes = geometry.m * geometry.cell_bytes;
-  data_ = data_room_.resize(run.stripes * stripe_bytes);
-  parity_ = parity_room_.resize(run.stripes * parity_bytes);
-  ErasureCode& code = on.reader().code(segment);
-  uint64_t encoded = 0;
-  const auto encode_up_to = [&](uint64_t end) {
-    for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
-      code.encode_stripe(geometry.cell_bytes, &data_[encoded * stripe_bytes],
-                         &parity_[encoded * parity_bytes]);
-  };
+// A stripe's parity is computed as soon as it is full, while it is still cached. Stripes that leave in slices
+// anyway are packed a few at a time, in memory that stays cached too.
+Task<bool> StripeWriter::pack_and_send(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
+                                       std::span<const Move> moves) {
+  const uint64_t cell_bytes = on.geometry().cell_bytes;
+  const uint64_t stripe_bytes = segment.k * cell_bytes;
+  const uint64_t parity_bytes = on.geometry().m * cell_bytes;
+  const Time start = on.env().now();
+  const uint64_t at_once = start < gives_way_until_
+                               ? std::min<uint64_t>(kCellsAtOnce / segment.columns.size(), run.stripes)
+                               : run.stripes;
+  uint64_t largest = 0;
+  for (const Move& move : moves) largest = std::max(largest, move.bytes.size());
+  data_ = data_room_.resize((at_once * stripe_bytes) + largest);
+  parity_ = parity_room_.resize(at_once * parity_bytes);
 
   uint64_t offset = 0;
-  for (const Move& move : moves) {
-    if (move.bytes.empty()) continue;
-    // No checksum covers the zeros behind a record, so they are not copied.
-    const Bytes record = move.bytes.substr(0, RecordCodec::peek_size(move.bytes.data()));
-    std::fill_n(append(&data_[offset], record), move.bytes.size() - record.size(), 0);
-    if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
-    offset += move.bytes.size();
-    encode_up_to(offset);
+  for (uint32_t done = 0; done < run.stripes;) {
+    const SegmentTail::Run piece{
+        .first = run.first + done,
+        .stripes = static_cast<uint32_t>(std::min<uint64_t>(at_once, run.stripes - done))};
+    const uint64_t size = piece.stripes * stripe_bytes;
+    ErasureCode& code = on.reader().code(segment);
+    uint64_t encoded = 0;
+    const auto encode_up_to = [&](uint64_t end) {
+      for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
+        code.encode_stripe(cell_bytes, &data_[encoded * stripe_bytes], &parity_[encoded * parity_bytes]);
+    };
+    for (; !moves.empty() && offset < size; moves = moves.subspan(1)) {
+      if (moves.size() > kRecordsAhead) prefetch_record(moves[kRecordsAhead].bytes);
+      const Move& move = moves.front();
+      if (move.bytes.empty()) continue;
+      // No checksum covers the zeros behind a record, so they are not copied.
+      const Bytes record = move.bytes.substr(0, RecordCodec::peek_size(move.bytes.data()));
+      std::fill_n(append(&data_[offset], record), move.bytes.size() - record.size(), 0);
+      if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
+      offset += move.bytes.size();
+      encode_up_to(std::min(offset, size));
+    }
+    if (offset < size) {
+      std::ranges::fill(data_.subspan(offset, size - offset), 0);
+      store(&data_[offset], on.codec().padding_mark((piece.first * stripe_bytes) + offset));
+      offset = size;
+    }
+    encode_up_to(size);
+    const double from = 1.0 * done / run.stripes;
+    done += piece.stripes;
+    const Time until = deadline_of_piece(start, gives_way_until_, from, 1.0 * done / run.stripes);
+    if (!co_await send_stripes(on, segment, piece, until)) co_return false;
+    // The rest would be in vain, and in a failover's way.
+    if (done < run.stripes && on.disturbed()) co_return false;
+    // The rest of a record that did not fit.
+    offset -= size;
+    std::memmove(data_.data(), data_.data() + size, offset);
   }
-  std::ranges::fill(data_.subspan(offset), 0);
-  if (offset < data_.size())
-    store(&data_[offset], on.codec().padding_mark((run.first * stripe_bytes) + offset));
-  encode_up_to(data_.size());
+  co_return true;
 }
 
-Task<bool> StripeWriter::send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run) {
+Task<bool> StripeWriter::send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
+                                      Time gives_way_until) {
   const Geometry& geometry = on.geometry();
   std::vector<Link*> links;
   for (const Column& column : segment.columns) links.push_back(on.if_up(column.member));
   if (std::ranges::count(links, nullptr) != 0) co_return false;
 
-  SpareRound round(&on.spare(), gives_way_until_);
+  SpareRound round(&on.spare(), gives_way_until);
   for (uint64_t stripe = 0; stripe < run.stripes; ++stripe) {
     for (uint32_t column = 0; column < links.size(); ++column) {
       const char* cell = column < segment.k

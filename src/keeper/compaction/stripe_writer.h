@@ -86,8 +86,9 @@ class StripeWriter {
   void give_addresses(const SegmentTail::Run& run, std::span<Move> moves);
   // These three may run on a hand's thread.
   Task<bool> find_moves(ShardOwner& on, std::span<const Candidate> candidates, Result& result);
-  void pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run, std::span<const Move> moves);
-  Task<bool> send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run);
+  Task<bool> pack_and_send(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
+                           std::span<const Move> moves);
+  Task<bool> send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run, Time gives_way_until);
   bool is_written(RecordAddress address, uint64_t size) const;
   Task<bool> write_checkpoints(std::span<const Move> moves);
   Task<bool> move_live_slots(std::vector<Move>& moves);
