@@ -1,6 +1,6 @@
 # Folds that leave dead frames unread, and what keepers still cost
 
-The figures are of `4ff9a7d1`, a build that was shelved. Its list of frames is not in the code, because it would overwrite the stop word that a chunk has had since.
+The figures are of `4ff9a7d1`, a build that was shelved. Its list of frames has [come back](live-bytes.md), behind the stop word that a chunk has had since.
 
 **Problem.** On separate machines keepers received 27% of all that servers sent, and links bound a group. Twice Valkey also needs cheaper keepers. Keepers now receive a quarter less. **Their CPU time fell by only 2 to 7%, and the whole job's by at most 2.4%.**
 

@@ -18,11 +18,50 @@ An address beyond the log, from a hint or from damage, reads the log's last eigh
 
 ## When
 
-The keeper samples once in the life of a chunk. A log should have twice its open chunks and three seconds of writes in its first three quarters, which is what `tessera size` plans for. It grows after ten samples in a row, straight to the least size that they
+The keeper samples once in the life of a chunk. A log should have twice its open chunks and three seconds of writes in its first three quarters, which is what `tessera size` plans for. It grows after ten samples in a row, straight to the size that three of them
 called for, and halves after six hundred that needed a quarter of it.
 
 Seconds in which writers were paced count only for their open chunks. Folding is then the limit, and a larger log would only lengthen a failover. My first rule was "paced at any time in that second". On real processes no log ever grew:
 at 20 MB/s a log of 32 MiB sets a pace for some milliseconds after nearly every fold. The stories had not shown that.
+
+## Growing under load
+
+**Problem.** Each growth gave a second or two with a p99 of 25 to 260 ms. It sealed the log, and a seal cuts connections, which a home's four shards share. And a new cluster's logs often grew twice, because the least of ten samples chose the size: a load takes time to rise, and a small log holds it back.
+
+| option | verdict |
+|---|---|
+| Wait for writers to close their chunks, and cut only the rest | Not built. A writer learns of the fence at its next tick, so the pause would be over 50 ms. |
+| No new epoch: a larger log in a later revision | Not built. A client's layout belongs to its route, which it replaces only with the epoch, and clients of 0.4.0 would take the new slots for damage. |
+| Start with the largest log | Not built. A quiet cluster would carry it for ten minutes. |
+| One commit, from an active epoch to the next | Not built. It would save about 10 ms once, and needs an exception to invariant 8. |
+| **Fence and activate, with no seal** | Chosen. The extents and their table entries are also prepared before the fence. |
+
+It is safe because nothing that a late verb relies on changes: the copies, the slots and their claims, the deeds and the log's addresses all stay, and nothing is replayed. A write that was logged in the old epoch keeps its chunk open on the home, so no fold drops it, and the next seal cuts its owner.
+The view's ending says that nobody was cut, which a write in doubt already reads as "nothing is known". Held numbers end with the epoch on the client's side. Clients of 0.4.0 have the same code for both.
+
+These are 20 s from a new cluster of ten servers on 32 cores, with 200 clients and 3.9 million operations a second. Old and new alternated, and the new build also had [cheaper folds](dead-frames.md). The host took 30, 27 and 51 CPU-seconds from the old runs, and 2, 4 and 51 from the new, so only the third pair is even.
+
+| | growths of four logs | pauses, ms | the worst second's p99, ms | the longest wait, ms |
+|---|---|---|---|---|
+| Old | 4, 8, 7 | 23 to 67 | 1,527, 174, 940 | 2,131, 507, 1,738 |
+| New | 4, 4, 4 | 11 to 38 | 24, 15, 201 | 104, 43, 566 |
+
+The usual p99 was 8 to 11 ms. In the third new run it was 10 to 18 before the growth, and stayed over 35 for the ten seconds after it. That was not traced.
+
+| it meets | what holds, and where |
+|---|---|
+| A failover or the keeper's death, at each step | Extents that no view names are swept. After the fence, the next try is an ordinary failover, which seals. Seeds grow logs among their faults. |
+| A writer's pause or death | `LogFolder::watch` cuts the owner of an old chunk, of any epoch. `ALogGrowsPastASlowWriter` publishes across the growth, and then loses the home. |
+| Unknown outcomes, ids, order, intents, expiry, deletes | The client's rules ask for a replay, a rehash or a cut (`client/write/logged.cpp`), and never for a new epoch alone. |
+| Rehashes, splits, drains, backups, losses, a new level | Each has its own fence and seal. `Worker::follow` grows a log only if nothing else is to change. |
+| The archive | A frame stays pending until its chunk is closed, and syncs start again in a new epoch. |
+| A full cluster; no etcd | `Budget::has_room_for_log`, and drafts, as before. |
+| Bindings, encryption, size | They do not see it. |
+
+## A large first log
+
+`--log-size 512MiB` on servers of 4 GiB gave four homes and 21 messages a tick in place of 13, although logs that grow to that size stay on one. The copies of an empty group were spread once they took a third of a server.
+What a log has beyond the usual size now counts only once the copies take two thirds. Keepers still spread the homes as the group fills, and log that. Refusing such a `create` would have broken commands that the manual allows, and a higher limit for all copies would have gathered the homes of small servers.
 
 ## Room
 

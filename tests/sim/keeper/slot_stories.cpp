@@ -196,7 +196,8 @@ void slots_drift_away_from_their_anchors(Stage& stage) {
   stage.must_reach("keeper asked the record of a stray slot");
   ClientProcess& client = stage.client();
   const auto key = [](int number) { return "item" + std::to_string(number); };
-  for (int i = 0; i < 8; ++i) stage.put(client, key(i), std::string(600, 'a'));
+  // Cleaning looks up only those dead records that are too small to pass over.
+  for (int i = 0; i < 8; ++i) stage.put(client, key(i), std::string(i % 2 == 0 ? 600 : 1, 'a'));
   stage.until_folded();
   for (int i = 8; i < 16; ++i) stage.put(client, key(i), "new");
   stage.world.run_for(2s);

@@ -1,0 +1,75 @@
+# Keepers that read only live bytes
+
+**Problem.** Between machines, links bind, and keepers received a third of all that servers sent. For a write of the main job that was 1,609 bytes of cleaning's victims, of which 1,067 were live, 996 of the log, of which 482 were, and 268 of chunk tables. The target was 1,800 in all, and 1,600 with hot records kept apart from cold ones.
+
+## Results
+
+`benchmarks/keeper_bytes.py` counts whole packets, with ten servers at 8+1, ten shards, encryption and 140,000 operations a second. Figures are bytes for each write.
+
+| build | keepers receive | send | fold | clean | garbage |
+|---|---|---|---|---|---|
+| Before | 2,845 | 1,700 | 529 | 963 | 23% |
+| With all below | 1,912 | 1,821 | 525 | 949 | 20% |
+
+On 32 quiet cores over loopback, keepers took 475, 495 and 499 ns for an operation of the main job before, and 432, 419 and 495 after. The host was slow in the last of those runs. Under 200 clients with ticks of 972 they took 601, 533 and 593, and then 456, 422 and 471, which includes [the growth of the logs](log-sizes.md).
+
+## Cleaning
+
+A fold reads each checkpoint slot that it replaces, to count live bytes. If that slot had an older version, the keeper now notes the record's place, length and version, and cleaning reads only its header.
+
+| option | verdict |
+|---|---|
+| Free a segment when the count says that it is empty, and skip by the notes alone | Not built. The count is an estimate after every fault, and nothing is freed on its word. |
+| Skip by the note, without the header | Not built. A checkpoint may point into a segment that has been freed, and ids come round again. A slot's length is also only a class. |
+| Read header and key, and then the slot, as for any record | Not built. It doubles the cost of a dead record, and the live index has already shown the later version. |
+| A directory in each segment | Not built. It changes the format, and would save the first pass of a new keeper only. |
+| **A note counts if the header there has its version** | Chosen. Anything else ends the part, and the old walk reads it whole. |
+
+No checksum covers a skipped header, and one flipped bit in its size could jump over a small live record. So the bytes between the least size that the slot allows and the stated one must hold no record.
+Notes take 12 bytes, and at most one for 2 KiB of a segment. That is 0.2% of the data in the main job.
+
+## The log
+
+The [list of frames](dead-frames.md) is back, behind the stop word. Headers now leave in one plain round. Giving way would have let them use up the time that the bodies need.
+
+## Chunk tables
+
+Both tables were read five times a second, and after every 8 MiB of log. A log that has grown to 512 MiB has tables of 1 MiB, so there they were a quarter of the log's own bytes.
+
+| option | verdict |
+|---|---|
+| Writers mark a summary of the table | Not built. They take units at random, so most of it would be marked at every poll. |
+| Read only the folded entries on the standby | Not built. It halves the bytes, and adds cases to the rules for freeing. |
+| Only poll less often | Not built. A burst would fill a small log unseen, and calls would wait. |
+| **Glance at 256 entries in place of up to three polls of four** | Chosen. A poll is as it was, so no rule of safety changes. A burst, a reservation or a pace brings it forward. |
+
+Large tables are now read once for 32 times their bytes of log, up to the largest fold. A quiet shard is still polled five times a second, because commands wait for its reports.
+
+## Sorting by age
+
+It was not built. These are records that cleaning moves for each write, in a model of one shard with 20% garbage.
+
+| rule | the main job | the benchmark above |
+|---|---|---|
+| As now: fresh records apart from survivors | 0.91 | 1.23 |
+| Survivors by their age | 0.88 | 1.13 |
+| Folds by the age of what they replace: 5, 20 or 60 s | 1.07, 1.05, 1.05 | 2.58, 1.89, 1.70 |
+| An oracle that knows each key's rate | 0.88 | 1.17 |
+| As now, with a victim's age weighed by the power 0 or 1, for 0.5 | 1.10, 0.88 | 1.23, 1.12 |
+
+A shard of the main job has some 25 segments. Each further open one holds garbage that cannot be cleaned, which undoes the gain. At a fleet's size the same model gave 0.55 for 0.71, so it may pay there. Each open segment would then need room in the capacity, which counts three.
+
+## Where they meet other features
+
+| it meets | what holds, and where |
+|---|---|
+| A failover; the keeper's death | Notes are in its memory alone. They are made once every checkpoint has the later version (`save_slots`), and a new keeper reads everything. |
+| A writer's death; unknown outcomes | A chunk that was cut has no list, and is read whole. A frame is dead by the same test as before, once its chunk is closed on the home. |
+| Ids, order, intents, expiry, deletes | Only what `choose_moves` would have dropped is skipped. Tombstones that are current are read. |
+| A rehash, a split, a drain | Notes name addresses and not slots. A frame whose slot has moved is read whole (`names_a_slot`). |
+| Damage, and lost servers | `Deaths.*` and `AFrameIsSkippedOnlyOnTheWordOfASoundHeaderAndSlot`. Scrubs read every byte. |
+| The archive, backups and losses | The stream reads the log itself. A lost slot leaves no note. |
+| A full cluster, and overload | No poll is left out while the log is urgent, paced or nearly half full. |
+| Programs of 0.4.0 | They never look behind the bytes that a chunk has used. Their chunks have no list, and any bytes will do for one. |
+| Bindings and encryption | They do not see it. |
+| Ten times the size | Notes grow with the garbage, and have a limit. |
