@@ -7,6 +7,6 @@ pkg_check_modules(lua51 REQUIRED IMPORTED_TARGET lua5.1-c++)
 find_library(LUA_BITOP lua5.1-bitop REQUIRED)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
-tessera_folder(gateway tessera tessera_collection tessera_config tessera_net tessera_metrics CLI11::CLI11 fmt::fmt PkgConfig::sodium PkgConfig::systemd
+tessera_folder(gateway tessera tessera_format tessera_collection tessera_config tessera_net tessera_metrics CLI11::CLI11 fmt::fmt PkgConfig::sodium PkgConfig::systemd
                ${LUA_BITOP} PkgConfig::lua51 OpenSSL::Crypto)
 target_compile_definitions(tessera_gateway PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")

@@ -206,7 +206,7 @@ void Connection::on_writable() {
 void Connection::pump() {
   guard_.before_turn();
   check_client();
-  if (!session_.outbox.empty()) session_.outbox.advance();
+  if (!session_.outbox.empty()) session_.outbox.retire();
   window_.retire(out_);
   look_for_short_pause();
   start_commands();

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <string>
+#include <vector>
 
 #include "gateway/execute/close_watch.h"
 #include "gateway/execute/unsettled.h"
@@ -13,6 +14,8 @@
 #include "verbs/env.h"
 
 namespace tessera::gateway {
+
+class Courier;
 
 struct Settings {
   std::string address;
@@ -45,6 +48,7 @@ struct Shared {
   UnsettledKeys unsettled;
   CloseWatch closes;
   Audience audience;
+  std::vector<Courier*> couriers;
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};

@@ -60,8 +60,9 @@ void Worker::run(Client client) {
   Scope chores;
   {
     // Closed before the chores go, because requests in flight point into them.
-    Backend backend(loop_, std::move(client));
+    Backend backend(loop_, std::move(client), courier_);
     backend_ = &backend;
+    courier_.set_backend(backend);
     shared_.unsettled.join([this] {
       loop_.post([this] {
         for (auto& [id, connection] : connections_) connection.doubt_writes_if_resendable();
@@ -72,7 +73,8 @@ void Worker::run(Client client) {
     chores.spawn(probe(backend));
     Time next_trim;
     Time now = loop_.now();
-    while (!stopping_ || !connections_.empty()) {
+    // Another thread's connections may need its courier.
+    while (!stopping_ || shared_.connections > 0) {
       loop_.turn(kLongestTurn);
       if (!loop_.is_behind()) caught_up_at_ = now;
       now = loop_.now();

@@ -35,6 +35,7 @@ class Worker {
 
   Shared& shared_;
   net::Loop loop_;
+  Courier courier_{loop_, shared_.couriers};
   Backend* backend_ = nullptr;
   Interpreter interpreter_{shared_.memory};
   std::map<uint64_t, Connection> connections_;

@@ -90,5 +90,10 @@ TEST_F(BlockingPops, EachElementGoesToOneWaiter) {
   EXPECT_TRUE(popped == pushed) << popped.size();
 }
 
+TEST_F(BlockingPops, CeleryAndBeeQueueFinishEveryJobWhileAHomeIsKilled) {
+  run_across_a_crash(
+      {{"/usr/bin/python3", "-B", TESSERA_CLIENTS_DIR "/jobs.py"}, {"node", TESSERA_CLIENTS_DIR "/jobs.js"}});
+}
+
 }  // namespace
 }  // namespace tessera::gateway

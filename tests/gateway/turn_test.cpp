@@ -1,5 +1,6 @@
 // Whom a write waits for. Nothing here has a second thread, or depends on how fast it runs.
 #include "gateway/execute/turn.h"
+#include "gateway/pubsub/courier.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
@@ -22,7 +23,9 @@ class Turns : public testing::Test {
 
   net::Loop loop;
   Shared shared{Settings()};
-  Backend backend{loop, Client()};
+  std::vector<Courier*> couriers;
+  Courier courier{loop, couriers};
+  Backend backend{loop, Client(), courier};
 };
 
 TEST_F(Turns, OrdinaryWritesOverASlowLinkDoNotWaitForEachOther) {

@@ -53,9 +53,10 @@ class Backend::Settling final : Waiter {
   bool covers_all_ = false;
 };
 
-Backend::Backend(net::Loop& loop, Client client)
+Backend::Backend(net::Loop& loop, Client client, Courier& courier)
     : loop_(loop),
       client_(std::move(client)),
+      courier_(courier),
       poll_(loop, [this] { poll(); }),
       watch_(loop.watch(client_.fd(), [this] { poll_.at_turn_end(); })),
       pop_lines_(std::make_unique<PopLines>(*this)) {}

@@ -36,6 +36,7 @@ struct Asking final : Waiter, std::suspend_always {
   }
 };
 
+class Courier;
 class PopLines;
 
 class Backend {
@@ -45,7 +46,7 @@ class Backend {
     Timer* wake = nullptr;
   };
 
-  Backend(net::Loop& loop, Client client);
+  Backend(net::Loop& loop, Client client, Courier& courier);
   ~Backend();
 
   // Everything submitted in one turn leaves as one batch. Unless this returns TESSERA_OK, no result follows.
@@ -70,6 +71,7 @@ class Backend {
     if (round_trip() > 0ns) best_probe_ = std::min(best_probe_.value_or(took), round_trip());
   }
 
+  Courier& courier() const { return courier_; }
   PopLines& pop_lines() { return *pop_lines_; }
   Env& env() const { return loop_; }
   const Client& client() const { return client_; }
@@ -81,6 +83,7 @@ class Backend {
 
   net::Loop& loop_;
   Client client_;
+  Courier& courier_;
   Timer poll_;
   std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
   size_t scanned_keys_ = 0;              // By the scans in flight.

@@ -20,10 +20,8 @@ bool Outbox::has_room() const {
 
 void Outbox::add(Post post) {
   held_bytes_ += post.held_bytes();
-  const bool is_first_of_turn = submitted_ == letters_.size();
-  letters_.emplace_back(*this, std::move(post),
-                        is_first_of_turn ? backend_.env().now() : letters_.back().added_at);
-  if (is_first_of_turn) wake_.soon();
+  const Time deadline = backend_.env().now() + session_.shared.settings.timeout();
+  backend_.courier().send(letters_.emplace_back(*this, std::move(post), deadline));
 }
 
 void Outbox::add(std::vector<Post> posts, std::string replies) {
@@ -34,37 +32,19 @@ void Outbox::add(std::vector<Post> posts, std::string replies) {
   for (Post& post : posts) add(std::move(post));
 }
 
-void Outbox::advance() {
-  for (; !empty() && letters_.front().is_done; letters_.pop_front(), --submitted_) {
+void Outbox::retire() {
+  for (; !empty() && letters_.front().is_done; letters_.pop_front()) {
     answer(letters_.front());
     held_bytes_ -= letters_.front().post.held_bytes();
   }
   if (empty()) held_bytes_ = 0;
-  submit();
 }
 
-// It passes the connection's channel by, which may be shedding: a batch's messages have to follow its writes.
-void Outbox::submit() {
-  if (submitted_ == letters_.size()) return;
-  const Time now = backend_.env().now();
-  for (; submitted_ < letters_.size(); ++submitted_) {
-    Letter& letter = letters_[submitted_];
-    const Duration left = session_.shared.settings.timeout() - (now - letter.added_at);
-    tessera_request request = Request::publish(letter.post.channel, letter.post.message).timeout(left);
-    request.count = letter.post.kind;
-    const tessera_status status = left > 0ns ? backend_.submit(request, letter) : TESSERA_UNAVAILABLE;
-    if (status == TESSERA_BUSY) return wake_.armed() ? void() : wake_.after(Channel::kRetryAfter);
-    if (status == TESSERA_OK) continue;
-    letter.on_result({.status = status,
-                      .message = left > 0ns ? backend_.client().last_error() : "the cluster is overloaded"});
-  }
-}
-
-void Outbox::Letter::on_result(const tessera_result& result) {
+void Outbox::Letter::on_end(const tessera_result& result) {
   is_done = true;
   if (failed(result.status)) {
     error = error_for(result);
-    owner.session_.channel.observe(result, added_at);
+    owner.session_.channel.observe(result, deadline - owner.session_.shared.settings.timeout());
   }
   if (this == &owner.letters_.front()) owner.wake_.soon();
 }

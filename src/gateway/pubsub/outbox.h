@@ -4,8 +4,7 @@
 
 #include <deque>
 
-#include "gateway/execute/backend.h"
-#include "gateway/pubsub/posts.h"
+#include "gateway/pubsub/courier.h"
 
 namespace tessera::gateway {
 
@@ -24,30 +23,26 @@ class Outbox {
   void add(Post post);
   // Of a batch that has ended. If a message fails, an error takes the place of the replies.
   void add(std::vector<Post> posts, std::string replies);
-  // Submits what it can, and moves the replies that are due to the output. Call it after each wake.
-  void advance();
+  // Moves the replies that are due to the output. Call it after each wake.
+  void retire();
 
  private:
-  struct Letter final : Waiter {
-    Letter(Outbox& its_owner, Post its_post, Time its_added_at)
-        : owner(its_owner), post(std::move(its_post)), added_at(its_added_at) {}
-    void on_result(const tessera_result& result) override;
+  struct Letter final : Courier::Letter {
+    Letter(Outbox& its_owner, Post its_post, Time its_deadline)
+        : Courier::Letter(std::move(its_post), its_deadline), owner(its_owner) {}
+    void on_end(const tessera_result& result) override;
 
     Outbox& owner;
-    Post post;
-    Time added_at;
     bool is_done = false;
     std::string error;
   };
 
-  void submit();
   void answer(const Letter& letter);
 
   Session& session_;
   Backend& backend_;
   Timer& wake_;
   std::deque<Letter> letters_;
-  size_t submitted_ = 0;
   size_t held_bytes_ = 0;
   // A batch's letters are the first.
   size_t batch_letters_ = 0;
