@@ -127,6 +127,11 @@ class Request {
   }
   static Request subscribers(std::string_view channel) { return {TESSERA_SUBSCRIBERS, channel}; }
 
+  // See CollectionCommand, which makes these.
+  static Request on_collection(tessera_op op, std::string_view key, std::string_view words) {
+    return Request(op, key).set(&tessera_request::value, c_bytes(words));
+  }
+
   Request& tag(std::uint64_t tag) { return set(&tessera_request::tag, tag); }
   Request& request_id(std::string_view id) { return set(&tessera_request::request_id, c_bytes(id)); }
   Request& timeout(Milliseconds limit) {

@@ -10,13 +10,18 @@ _LIBRARY = "libtessera.so.0"
 GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN, MARK, SYNC = range(9)
 TRANSACTION, LEASE, COUNTER_ADD, COUNTER_GET, COUNTER_DELETE, DELETE_PREFIX = range(9, 15)
 WATCH, PUBLISH, SUBSCRIBE, UNSUBSCRIBE, LISTEN, SUBSCRIBERS = range(15, 21)
+COLLECTION_GET, COLLECTION_CHANGE = range(21, 23)
 WAITS = (WATCH, LISTEN)
-READS = (GET, SCAN, COUNTER_GET, SUBSCRIBE, SUBSCRIBERS, *WAITS)
+READS = (GET, SCAN, COUNTER_GET, SUBSCRIBE, SUBSCRIBERS, COLLECTION_GET, *WAITS)
 PATTERN, SHARDED, AT_ONCE, MATCHING = 1, 2, 4, 8
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
 WRITE = 1
 LATENCY_BUCKETS = 32
+
+
+class Bytes(ctypes.Structure):
+    _fields_ = [("data", c_char_p), ("size", c_size_t)]
 
 
 class Item(ctypes.Structure):
@@ -154,6 +159,7 @@ def library() -> ctypes.CDLL:
     setattr(loaded, "tessera_step_result", ctypes.PyDLL(path).tessera_step_result)
     loaded.tessera_step_result.argtypes = [POINTER(Result), c_size_t]
     loaded.tessera_step_result.restype = Result
+    loaded.tessera_command_op.argtypes = [Bytes]
     loaded.tessera_open.argtypes = [POINTER(Options), POINTER(c_void_p), c_char_p, c_size_t]
     loaded.tessera_close.argtypes = [c_void_p]
     loaded.tessera_close.restype = None

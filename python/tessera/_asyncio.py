@@ -108,6 +108,7 @@ class AsyncClient(Inspectable):
     renew_lease = _awaited(_operations.renew_lease)
     release_lease = _awaited(_operations.release_lease)
     add_to_counter = _awaited(_operations.add_to_counter)
+    command = _awaited(_operations.command)
     get_counter = _awaited(_operations.get_counter)
     delete_counter = _awaited(_operations.delete_counter)
     watch = _awaited(_notices.watch)

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar, Unpack
 
-from . import _abi, _functions, _requests
+from . import _abi, _collections, _functions, _requests
 from ._requests import NO_VERSION, Data, Step, WriteOptions, request
-from ._results import Change, Commit, Entry, Error, Item, Lease, Status, Version, Write
+from ._results import Change, Commit, Entry, Error, Item, Lease, Repeat, Status, Version, Write
 
 T = TypeVar("T")
 Clock = Callable[[], float]
@@ -240,6 +240,25 @@ def renew_lease(key: Data, token: int, ttl: float, *, timeout: float | None = No
 def release_lease(key: Data, token: int, *, timeout: float | None = None) -> Call[bool]:
     """False if the lease has a later token."""
     return one(Step.release_lease(key, token)._raw, lambda result: not result.status, timeout)
+
+
+def _reply(answers: list[tuple[bytes | None, bool]], _: Clock) -> Any:
+    reply, repeated = answers[0]
+    if reply is None:
+        raise Error(Status.CONFLICT, "the condition was false")
+    return Repeat.REPEATED if repeated else _collections.unpack(reply)
+
+
+def command(
+    name: str,
+    key: Data,
+    *words: _collections.Word,
+    timeout: float | None = None,
+    **options: Unpack[WriteOptions],
+) -> Call[Any]:
+    """Runs one of Redis's commands on a hash, a set, a sorted set or a list, and returns its reply."""
+    raw = _requests.command(name, key, words, options)
+    return Call([raw], lambda result: (_requests.as_value(result), bool(result.repeated)), _reply, timeout)
 
 
 def add_to_counter(name: Data, delta: int = 1, *, timeout: float | None = None) -> Call[None]:

@@ -68,6 +68,7 @@ class PolledClient(Inspectable):
     renew_lease = _started(_operations.renew_lease)
     release_lease = _started(_operations.release_lease)
     add_to_counter = _started(_operations.add_to_counter)
+    command = _started(_operations.command)
     get_counter = _started(_operations.get_counter)
     delete_counter = _started(_operations.delete_counter)
     watch = _started(_notices.watch)

@@ -5,7 +5,8 @@ import math
 import time
 from typing import Any, TypedDict, Unpack
 
-from . import _abi
+from . import _abi, _collections
+from ._collections import Word
 from ._results import Commit, Entry, Error, Item, Lease, Status, StepResult, Version, Write
 
 Data = bytes | bytearray | memoryview | str
@@ -124,6 +125,14 @@ def put(key: Data, value: Data, options: WriteOptions | StepOptions) -> _abi.Req
     return raw
 
 
+def command(
+    name: str, key: Data, words: tuple[Word, ...], options: WriteOptions | StepOptions
+) -> _abi.Request:
+    raw = put(key, _collections.pack((name, *words)), options)
+    raw.op = _collections.op_of(name)
+    return raw
+
+
 def expire(key: Data, options: WriteOptions | StepOptions) -> _abi.Request:
     """With no expiry among the options, it removes the key's."""
     raw = request(_abi.EXPIRE, key, options)
@@ -163,6 +172,11 @@ class Step:
     def expire(key: Data, **options: Unpack[StepOptions]) -> "Step":
         """With no expiry among the options, it removes the key's."""
         return Step(expire(key, options))
+
+    @staticmethod
+    def command(name: str, key: Data, *words: Word, **options: Unpack[StepOptions]) -> "Step":
+        """Its result has a `reply`."""
+        return Step(command(name, key, words, options))
 
     @staticmethod
     def acquire_lease(key: Data, owner: Data, ttl: float) -> "Step":

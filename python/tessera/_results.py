@@ -2,7 +2,9 @@
 
 import traceback
 from enum import Enum, IntEnum
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from ._collections import unpack
 
 
 class Status(IntEnum):
@@ -97,6 +99,19 @@ class StepResult(NamedTuple):
     item: Item | None
     """What the step read or wrote. The value is empty unless it was a plain get."""
     counter: int
+
+    @property
+    def reply(self) -> Any:
+        """Of a Step.command that was applied."""
+        if self.item is None:
+            raise Error(self.status, "the step has no reply")
+        return unpack(self.item.value)
+
+
+class Repeat(Enum):
+    """What a command on a collection returns if it had been applied already. Its reply is not kept."""
+
+    REPEATED = 0
 
 
 class Commit(NamedTuple):

@@ -146,7 +146,7 @@ class Session:
         for key in keys:
             for writer in self._order.in_doubt_on(key):
                 for failure in self._use(read, 0, self._find(writer, _USUAL), deadline):
-                    if failure.status != Status.LOST:
+                    if failure.status not in (Status.LOST, Status.INVALID):  # The second is a collection.
                         raise failure
                 self._order.unsettled.pop(key, None)
 

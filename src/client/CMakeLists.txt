@@ -1,1 +1,1 @@
-tessera_folder(client tessera_remote)
+tessera_folder(client tessera_collection tessera_remote)

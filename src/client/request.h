@@ -14,7 +14,8 @@ constexpr bool is_on_counter(uint32_t op) {
   return op >= TESSERA_COUNTER_ADD && op <= TESSERA_COUNTER_DELETE;
 }
 constexpr bool carries_value(uint32_t op) {
-  return op == TESSERA_PUT || op == TESSERA_LEASE || op == TESSERA_PUBLISH || op == TESSERA_LISTEN;
+  return op == TESSERA_PUT || op == TESSERA_LEASE || op == TESSERA_PUBLISH || op == TESSERA_LISTEN ||
+         is_on_collection(op);
 }
 
 constexpr Cause kTooMuchInFlight{TESSERA_BUSY,

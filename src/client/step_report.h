@@ -4,13 +4,13 @@
 
 #include <cstring>
 
-#include "format/own_request.h"
+#include "tessera/tessera.h"
 
 namespace tessera {
 
 struct StepReport {
   // TESSERA_OK, or TESSERA_ABSENT if a get, delete or expire found no value. When one step has stopped the
-  // transaction, that step alone has the transaction's status. See is_head() for a get of a collection.
+  // transaction, that step alone has the transaction's status. One that only reads may be invalid by itself.
   uint64_t status = TESSERA_OK;
   tessera_version version{};  // Of the value that it read or wrote.
   int64_t counter = 0;
@@ -30,9 +30,10 @@ inline tessera_result step_of(const tessera_result& result, size_t index) {
           .version = report.version,
           .expires_at_ms = result.entries[index].expires_at_ms,
           .counter = report.counter,
-          .message = report.status == result.status     ? result.message
-                     : report.status == TESSERA_INVALID ? kHoldsCollection
-                                                        : ""};
+          .message = report.status == result.status ? result.message
+                     : report.status == TESSERA_INVALID
+                         ? "the key holds another type, or the command's words are wrong"
+                         : ""};
 }
 
 }  // namespace tessera

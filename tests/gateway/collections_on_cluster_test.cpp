@@ -65,10 +65,10 @@ TEST_F(CollectionsOnCluster, AreOneKeyToScansWatchesAndDeletes) {
   RawClient redis = connect();
   fill(redis);
   EXPECT_THAT(cluster.tessera({"get", "item:hash"}).err, HasSubstr("holds a collection"));
-  const Ran listed = support::run({"/usr/bin/python3", "-c",
-                                   "import redis, sys; print(*redis.Redis(port=sys.argv[1], "
-                                   "password=sys.argv[2]).scan_iter(_type='zset'))",
-                                   port(), kPassword});
+  const std::string lister =
+      "import redis, sys; print(*redis.Redis(port=sys.argv[1], "
+      "password=sys.argv[2]).scan_iter(_type='zset'))";
+  const Ran listed = support::run({"/usr/bin/python3", "-c", lister, port(), kPassword});
   EXPECT_EQ(listed.out, "b'item:zset'\n") << listed;
   for (const char* line : {"WATCH item:set", "MULTI", "SADD item:set c"}) redis(line);
   connect()("SREM item:set a");
@@ -89,10 +89,11 @@ TEST_F(CollectionsOnCluster, EachChangeAppliesOnceWhileTheHomeIsKilled) {
     RawClient redis = connect();
     for (int round = 0; round < kRounds; ++round, ++done) {
       const std::string job = std::to_string((writer * kRounds) + round);
-      for (const std::string& line :
-           {"ONCE push" + job + " RPUSH todo " + job, "ONCE move" + job + " LMOVE todo done LEFT RIGHT",
-            "ONCE count" + job + " ZINCRBY board 1 ann"})
-        ASSERT_TRUE(support::eventually([&] { return !redis(line).starts_with("-"); })) << line;
+      for (const Arguments& words :
+           {Arguments{"ONCE", "push" + job, "RPUSH", "todo", job},
+            Arguments{"ONCE", "move" + job, "LMOVE", "todo", "done", "LEFT", "RIGHT"},
+            Arguments{"ONCE", "count" + job, "ZINCRBY", "board", "1", "ann"}})
+        ASSERT_TRUE(support::eventually([&] { return !redis.call(words).starts_with("-"); })) << words[1];
     }
   };
   std::vector<std::future<void>> writers;

@@ -9,7 +9,11 @@ class EveryKind : public ApiTest, public testing::WithParamInterface<bool> {
  protected:
   const std::vector<Request> reads{Request::get("ann"), Request::get("bo")};
   const std::vector<Request> writes{Request::increment("cy"), Request::increment("di")};
+  const CollectionCommand push{"rpush", "queue", "job"};
+  const CollectionCommand rank{"zrank", "board", "ann"};
   const std::vector<Request> kinds{
+      push.request(),
+      rank.request(),
       Request::get("get"),
       Request::put("put", "v"),
       Request::erase("erase"),

@@ -137,12 +137,14 @@ TEST_F(Limits, AKeyRemembers4096RequestIds) {
 
 TEST_F(Limits, AFullClusterStillReadsAndDeletesAndThenTakesWritesAgain) {
   const std::string value = random_bytes(256 << 10, 1);
+  ASSERT_THAT(client.command("rpush", "queue", "first", "second"), is_ok());
   int stored = 0;
   Answer last;
   while ((last = client.put(std::to_string(stored), value)).status == TESSERA_OK) ++stored;
   EXPECT_THAT(last, ended(TESSERA_FULL));
   EXPECT_GT(stored, 1536) << "a quarter of the servers' memory";
   EXPECT_TRUE(client.get(std::to_string(stored)).absent());
+  EXPECT_EQ(client.command("lpop", "queue").reply.bytes, "first");
   for (int i = 0; i < stored; ++i) {
     ASSERT_TRUE(client.get(std::to_string(i)).value == value) << i;
     ASSERT_THAT(client.erase(std::to_string(i)), is_ok()) << i;

@@ -31,6 +31,7 @@ std::vector<Story> stories() {
   std::ranges::move(transaction_split_stories(), std::back_inserter(all));
   std::ranges::move(prefix_stories(), std::back_inserter(all));
   std::ranges::move(format_stories(), std::back_inserter(all));
+  std::ranges::move(collection_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(part_stories(), std::back_inserter(all));
   std::ranges::move(split_stories(), std::back_inserter(all));

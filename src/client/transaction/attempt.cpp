@@ -216,6 +216,7 @@ std::unique_ptr<Submission> Transaction::write_of_step(size_t index) const {
   write->expiry_is_relative = step.expiry_is_relative;
   write->delta = step.delta;
   write->type = step.type;
+  write->update_context = step.update_context;
   if (!request_->has_id || index != 0) return write;
   write->has_id = true;
   write->id = request_->id;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "client/collections.h"
 #include "client/request.h"
 #include "client/step_report.h"
 
@@ -16,8 +17,14 @@ constexpr Duration kWaitForTime = 100ms;
 
 constexpr Cause kRefused{TESSERA_CONFLICT, "the transaction's function refused"};
 
-// Results would otherwise count them as a large value.
-static_assert(TESSERA_MAX_TRANSACTION_KEYS * sizeof(StepReport) < kLargeAnswerBytes);
+// A command that only reads runs once its transaction has ended. So its refusal is the step's alone.
+Buffer report_command(const Step& step, uint64_t seed, StepReport& report) {
+  const Cause cause = step.reads() ? run_command(*step.request, step.outcome.contents, seed).cause : Cause{};
+  report.status = cause.status;
+  Buffer reply(reply_of(*step.request).size());
+  append(reply.data(), reply_of(*step.request));
+  return reply;
+}
 
 }  // namespace
 
@@ -345,6 +352,11 @@ void Transaction::report(Cause cause) {
         page.records.push_back(outcome.owner);
         if (outcome.contents.type != TESSERA_STRING)
           report = {TESSERA_INVALID, outcome.version, outcome.contents.type};
+      }
+      if (applied && is_on_collection(step->op)) {
+        const Buffer& reply =
+            page.records.emplace_back(report_command(steps_[index], host_.env.random(), report));
+        entry.value = {reply.data(), reply.size()};
       }
       page.entries.push_back(entry);
       store(reports.data() + (index * sizeof report), report);

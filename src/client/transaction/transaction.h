@@ -15,7 +15,7 @@ struct Step {
 
   Bytes key() const { return request->key(); }
   KeyHash hash() const { return request->hash; }
-  bool reads() const { return request->op == TESSERA_GET; }
+  bool reads() const { return !is_write(request->op); }
   // Makes the reading the step's outcome, and tests the step's condition on it.
   Cause accept(const Reading& reading);
 };

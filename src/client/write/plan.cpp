@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "client/collections.h"
 #include "client/write/lease.h"
 #include "client/write/planner.h"
 
@@ -119,6 +120,11 @@ Cause Planner::attempt(const Submission& request) {
   if (next.declined && request.has_id && !was_declined(request) && !TESSERA_MUTANT(decline_is_not_stored))
     return decline(request);
   if (verdict.status != TESSERA_OK) return verdict;
+  // With an id it is stored even so, or a late attempt could do what its caller was told had not been done.
+  if (request.op == TESSERA_COLLECTION_CHANGE && next.value.data() == state_.value.data() &&
+      next.expires_at_ms == state_.expires_at_ms &&
+      (!request.has_id || TESSERA_MUTANT(idle_command_keeps_its_id)))
+    return {};
   if (was_declined(request) && !TESSERA_MUTANT(declined_id_applies)) return kDeclined;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
   if (guard_.pending() && find_room(next.stored_bytes(), given_.max_request_ids).status != TESSERA_OK)
@@ -301,6 +307,7 @@ Cause Planner::check_format(const State& next) const {
 
 Cause Planner::change(const Submission& request, State& next) {
   const tessera_op op = op_of(request);
+  if (op == TESSERA_COLLECTION_CHANGE) return change_collection(request, next);
   const bool takes_heads = op == TESSERA_PUT || op == TESSERA_DELETE || op == TESSERA_EXPIRE ||
                            (op == TESSERA_UPDATE && request.is_own);
   if (state_.type != TESSERA_STRING && !takes_heads) return kNoString;
@@ -347,6 +354,15 @@ Cause Planner::change(const Submission& request, State& next) {
       return set_copy({item.value.data, item.value.size});
     }
   }
+}
+
+Cause Planner::change_collection(const Submission& request, State& next) {
+  const uint64_t seed = mix(request.submitted.time_since_epoch().count()) + outcomes_.size();
+  const CommandEffect effect = run_command(request, state_.contents(), seed);
+  if (!effect.changes) return effect.cause;
+  const Buffer head = copy_of(effect.head);
+  next = {!effect.head.empty(), next.expires_at_ms, head.bytes(), head, effect.type};
+  return {};
 }
 
 Cause Planner::change_lease(const Submission& request, State& next) {
@@ -423,7 +439,8 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
     planner.apply(*request);
     // Only its function's answer shows whether an update starts a lifetime.
     lacks_time = !input.time && planner.expires();
-    if (request->op == TESSERA_UPDATE && input.has_taken_too_long && input.has_taken_too_long()) break;
+    const bool may_be_slow = request->op == TESSERA_UPDATE || request->op == TESSERA_COLLECTION_CHANGE;
+    if (may_be_slow && input.has_taken_too_long && input.has_taken_too_long()) break;
     // The next plan judges such a value by a time after the publish.
     const auto next = std::next(request);
     const bool is_seen =

@@ -99,7 +99,7 @@ Cause Planner::evaluate_step(const Submission& request, bool only_reads, std::op
                           request.condition == TESSERA_ALWAYS && !request.keeps_expiry;
   step.holds_until_ms = overwrites ? 0 : ends_at_ms();
   outcome().wrote_last = state_.present && version_.slot == 0;
-  if (only_reads || part.step_op == TESSERA_GET) return check_condition(request);
+  if (only_reads || !is_write(part.step_op)) return check_condition(request);
   State changed;
   const Cause cause = evaluate(request, changed);
   if (cause.status != TESSERA_OK) return cause.status == TESSERA_ABSENT ? Cause{} : cause;

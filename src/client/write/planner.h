@@ -52,6 +52,7 @@ class Planner {
   Cause evaluate(const Submission& request, State& next);
   Cause check_format(const State& next) const;
   Cause change(const Submission& request, State& next);
+  Cause change_collection(const Submission& request, State& next);
   Cause change_lease(const Submission& request, State& next);
   Cause find_room_for_note() const;
   Cause find_room_for_id(const Submission& request) const;
