@@ -28,9 +28,10 @@ class RedisOrder final : public Order {
     Operation* const latest = request.if_changed != 0 ? queue.back().get() : nullptr;
     operation.repeats_key =
         latest != nullptr && latest->whole && latest->batch.key() == operation.batch.key();
-    // It shares an answer only if it had arrived before that was asked for. One that confirms has no value.
-    const bool follows = operation.repeats_key && latest->arrival == operation.arrival && !latest->done &&
-                         latest->version == tessera_version{};
+    // It shares an answer only if it had arrived before that was asked for. One that confirms has no value,
+    // and the queue's first may have no version.
+    const bool follows = operation.repeats_key && queue.size() > 1 && latest->arrival == operation.arrival &&
+                         !latest->done && latest->version == tessera_version{};
     return {.leader = follows ? latest : nullptr};
   }
 
