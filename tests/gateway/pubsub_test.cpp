@@ -4,6 +4,7 @@
 
 #include "gateway/in_process.h"
 #include "gateway/two_gateways.h"
+#include "gateway/unruly_store.h"
 
 namespace tessera::gateway {
 namespace {
@@ -35,6 +36,21 @@ TEST(Messages, ThatFailBehindTheirWritesMakeTheAnswerUnknown) {
   for (const char* line : {"MULTI", "SET a 1", "PUBLISH cut:news a", "PUBLISH news a"}) redis(line);
   EXPECT_THAT(redis("EXEC"), is_error("UNKNOWN its writes were applied"));
   EXPECT_EQ(gateway.connect()("GET a"), bulk("1"));
+}
+
+TEST(Messages, DoNotPassAWriteThatMayStillBeApplied) {
+  const InProcess gateway{{.timeout_ms = 60'000}};
+  RawClient redis = gateway.connect();
+  store::stall_writes_of("late:a");
+  redis.send("SET late:a 1\r\nPUBLISH news a\r\n");
+  ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
+  store::release_writes();  // The write that settles it stalls in its turn.
+  EXPECT_THAT(redis.reply(), is_error("UNKNOWN"));
+  EXPECT_THAT(redis.reply(), is_error("UNAVAILABLE"));
+  store::stall_writes_of(std::nullopt);
+  store::release_writes();
+  EXPECT_EQ(gateway.connect()("GET late:a"), bulk("1"));
+  EXPECT_TRUE(support::eventually([&] { return redis("PUBLISH news a") == integer(0); }));
 }
 
 TEST_F(Channels, RepliesAreThoseOfRedis) {

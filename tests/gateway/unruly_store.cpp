@@ -446,6 +446,8 @@ int64_t tessera_time_ms(tessera_client* client) {
   return now_ms() - (client->data->keys.contains("suspended") ? 3'600'000 : 0);
 }
 
+tessera_status tessera_pin_results(tessera_client* /*client*/) { return TESSERA_OK; }
+size_t tessera_flush(tessera_client* client, int64_t /*timeout_us*/) { return client->pending.size(); }
 int tessera_fd(const tessera_client* client) { return client->never_readable.get(); }
 const char* tessera_last_error(const tessera_client* /*client*/) { return "busy"; }
 void tessera_get_stats(const tessera_client* /*client*/, tessera_stats* /*stats*/) {}

@@ -73,6 +73,8 @@ Task<> Publisher::keep_writing(Ring& ring) {
   while (!ring.queued.empty()) {
     form_batch(ring);
     co_await write_batch(ring);
+    // Only now may it be deleted, however long its entry had to wait.
+    if (ring.batch.body_stored_at) note_leftover(body_key(ring.batch.id), ring.batch.body.size());
     // Those of a void batch that have time left go first in the next.
     std::vector<Post>& posts = ring.batch.posts;
     std::erase_if(posts, [](const Post& post) { return !post.request; });
@@ -124,7 +126,8 @@ Task<Cause> Publisher::take_step(Ring& ring, Time deadline) {
   Batch& batch = ring.batch;
   if (!batch.is_in_doubt && needs_body(batch)) {
     const Time began = host_.env.now();
-    const Cause stored = co_await store(body_key(batch.id), batch.body, deadline);
+    const std::string key = body_key(batch.id);
+    const Cause stored = harmless(co_await host_.put(key, batch.body, kMessagesLast, deadline));
     if (stored.status == TESSERA_OK) batch.body_stored_at = began;
     co_return stored;
   }
@@ -197,8 +200,10 @@ Task<Cause> Publisher::write_pages(Ring& ring, std::string head, Time deadline) 
     const auto is_known = [&] { return ring.paged.life == end.life && ring.paged.number >= end.number; };
     if (is_known()) continue;
     const std::string page = run.part(first, end.number).encode();
-    const Cause cause = co_await store(page_key(run.life, first / kEntriesInAPage), page, deadline);
-    if (cause.status != TESSERA_OK) co_return cause;
+    std::string key = page_key(run.life, first / kEntriesInAPage);
+    const Cause cause = co_await host_.put(key, page, kMessagesLast, deadline);
+    if (cause.status != TESSERA_OK) co_return harmless(cause);
+    note_leftover(std::move(key), page.size());
     if (!is_known()) ring.paged = end;
   }
   co_return Cause{};
@@ -208,10 +213,9 @@ Task<> Publisher::write_pages_aside(Ring& ring, std::string head) {
   co_await write_pages(ring, std::move(head), host_.usual_deadline());
 }
 
-Task<Cause> Publisher::store(std::string key, Bytes value, Time deadline) {
-  const Cause cause = co_await host_.put(key, value, kMessagesLast, deadline);
+void Publisher::note_leftover(std::string key, uint64_t value_bytes) {
   const Time now = host_.env.now();
-  const uint64_t bytes = key.size() + value.size();
+  const uint64_t bytes = key.size() + value_bytes;
   while (!leftovers_.empty()) {
     Leftover& oldest = leftovers_.front();
     const bool has_expired = now > oldest.stored_at + kMessagesLast;
@@ -220,11 +224,8 @@ Task<Cause> Publisher::store(std::string key, Bytes value, Time deadline) {
     leftover_bytes_ -= oldest.bytes;
     leftovers_.pop_front();
   }
-  if (cause.status == TESSERA_OK) {
-    leftovers_.push_back({std::move(key), bytes, now});
-    leftover_bytes_ += bytes;
-  }
-  co_return harmless(cause);
+  leftovers_.push_back({std::move(key), bytes, now});
+  leftover_bytes_ += bytes;
 }
 
 // If it fails, the key expires.

@@ -63,7 +63,7 @@ class Publisher {
   Task<Cause> look_for_entry(const Batch& batch);
   Task<Cause> write_pages(Ring& ring, std::string head, Time deadline);
   Task<> write_pages_aside(Ring& ring, std::string head);
-  Task<Cause> store(std::string key, Bytes value, Time deadline);
+  void note_leftover(std::string key, uint64_t value_bytes);
   Task<> erase(std::string key);
   void end_batch(Batch& batch, Cause cause);
   void end_overdue(Ring& ring);

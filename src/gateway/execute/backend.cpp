@@ -10,6 +10,7 @@ namespace {
 // The client holds up to 8 KiB for each key of a page that it is reading, and counts none of that. A thread's
 // share of the memory for requests is at least 16 MiB.
 constexpr size_t kMostScannedKeys = 2048;
+constexpr Duration kLongestFarewell = 250ms;
 
 }  // namespace
 
@@ -61,7 +62,10 @@ Backend::Backend(net::Loop& loop, Client client, Courier& courier)
       watch_(loop.watch(client_.fd(), [this] { poll_.at_turn_end(); })),
       pop_lines_(std::make_unique<PopLines>(*this)) {}
 
-Backend::~Backend() = default;
+// Its last subscribers would otherwise be counted for seconds, and others would wait for their answers.
+Backend::~Backend() {
+  if (!tasks_.empty()) client_.flush(kLongestFarewell);
+}
 
 void Backend::settle(Bytes key, UnsettledKeys& unsettled) {
   std::unique_ptr<Settling>& settling = settling_[std::string(key)];

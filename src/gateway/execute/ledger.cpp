@@ -74,8 +74,13 @@ Ledger::Admission Ledger::admit(const tessera_request& read, Time first_tried_at
 void Ledger::finish(const Footprint& footprint, const Ending& ending) {
   // Its other keys may be outside the archive although this one is in it, or the other way round.
   if (ending.changed_key) last_written_ = *ending.changed_key;
-  if (ending.status == TESSERA_UNKNOWN)
-    footprint.for_each_written_key([&](Bytes key) { backend_.settle(key, unsettled_); });
+  if (ending.status == TESSERA_UNKNOWN) {
+    forget_settled_keys();
+    footprint.for_each_written_key([&](Bytes key) {
+      backend_.settle(key, unsettled_);
+      unsettled_keys_.emplace(key);
+    });
+  }
   if (ending.loss_mark == 0) return;
   const Footprint::Repeat repeat = footprint.repeat(backend_.time_ms());
   const uint64_t commands = repeat == Footprint::Repeat::kSameCommands ? name_of_commands(footprint) : 0;
@@ -86,6 +91,16 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
     write.name += commands;
     unsynced_.add(write);
   });
+}
+
+bool Ledger::has_unsettled_write() {
+  forget_settled_keys();
+  return !unsettled_keys_.empty();
+}
+
+void Ledger::forget_settled_keys() {
+  while (!unsettled_keys_.empty() && !backend_.is_settling(*unsettled_keys_.begin()))
+    unsettled_keys_.erase(unsettled_keys_.begin());
 }
 
 void Ledger::doubt_writes(Doubt doubt, Time arrived_by) {

@@ -8,6 +8,8 @@
 // It has no socket. The connection tells it what the client seems to be doing.
 #pragma once
 
+#include <set>
+
 #include "gateway/command/footprint.h"
 #include "gateway/execute/turn.h"
 #include "gateway/execute/unsynced.h"
@@ -68,6 +70,8 @@ class Ledger {
   // For a request that changes no value.
   Admission admit(const tessera_request& read, Time first_tried_at);
   void finish(const Footprint& footprint, const Ending& ending);
+  // Whether a write of this connection has ended as unknown, and may still be applied.
+  bool has_unsettled_write();
 
   // ---- A client that may have given up ----
 
@@ -97,6 +101,8 @@ class Ledger {
   size_t held_bytes() const { return turn_.held_bytes() + std::span(keys_).size_bytes(); }
 
  private:
+  void forget_settled_keys();
+
   Backend& backend_;
   UnsettledKeys& unsettled_;
   const uint64_t connection_;
@@ -109,6 +115,7 @@ class Ledger {
   std::optional<UnsettledKeys::Hold> flush_;
 
   List<Flight> flights_;
+  std::set<std::string> unsettled_keys_;
   Unsynced unsynced_;
   std::string last_written_;
 };

@@ -21,7 +21,11 @@ bool Outbox::has_room() const {
 void Outbox::add(Post post) {
   held_bytes_ += post.held_bytes();
   const Time deadline = backend_.env().now() + session_.shared.settings.timeout();
-  backend_.courier().send(letters_.emplace_back(*this, std::move(post), deadline));
+  Letter& letter = letters_.emplace_back(*this, std::move(post), deadline);
+  if (!session_.ledger.has_unsettled_write()) return backend_.courier().send(letter);
+  letter.on_end(
+      {.status = TESSERA_UNAVAILABLE,
+       .message = "an earlier write may still be applied, and the message must not come before it"});
 }
 
 void Outbox::add(std::vector<Post> posts, std::string replies) {

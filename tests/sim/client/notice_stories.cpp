@@ -442,6 +442,24 @@ void an_accepted_loss_ends_subscriptions(Stage& stage) {
   });
 }
 
+void channels_wait_for_the_upgrade(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  const std::string large(1000, 'm');
+  for (const tessera_request& request :
+       {asking(TESSERA_SUBSCRIBE, "news"), asking(TESSERA_PUBLISH, "news", "small"),
+        asking(TESSERA_PUBLISH, "news", large)})
+    expect(call(stage, client, request).status == TESSERA_INVALID, "it is refused at level 4");
+  expect(call(stage, client, asking(TESSERA_WATCH, "score")).status == TESSERA_OK, "a watch needs no level");
+  stage.edit([](Spec& spec) { spec.level = kCollectionsLevel; });
+  stage.await("the level is raised",
+              [&] { return stage.view().level() == kCollectionsLevel && stage.view().active; });
+  stage.world.run_for(1ms);
+  const std::string position = subscribe(stage, client);
+  publish(stage, client, "first");
+  expect(listen_at_once(stage, client, position).messages == std::vector<std::string>{"first"},
+         "only that arrives");
+}
+
 void only_living_subscribers_count(Stage& stage) {
   ClientProcess& asker = stage.client();
   ClientProcess& doomed = stage.client();
@@ -473,7 +491,10 @@ std::vector<Story> notice_stories() {
   Stage::Cast splits = kQuickFolding;
   splits.most_splits = 1;
   splits.region_bytes = 2 * kMiB;
+  Stage::Cast old = kRoomy;
+  old.level = kLowestServedLevel;
   return {
+      {"ChannelsWaitForTheUpgrade", channels_wait_for_the_upgrade, old},
       {"AWatcherEndsWithTheLatestValue", a_watcher_ends_with_the_latest_value, splits},
       {"AWatchHearsATransactionWhoseClientDied", a_watch_hears_a_transaction_whose_client_died},
       {"AWatchDoesNotCallSilenceUnchanged", a_watch_does_not_call_silence_unchanged},
