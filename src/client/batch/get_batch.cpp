@@ -82,7 +82,8 @@ void GetBatch::drop_if_abandoned() {
   if (!abandoned()) [[likely]]
     return;
   for (Member& member : members_) {
-    if (!std::exchange(member.has_left, true)) engine().gets().count_answered(party(), 1);
+    if (!member.has_left) engine().gets().count_answered(party(), 1);
+    member.has_left = true;
   }
 }
 
@@ -124,6 +125,7 @@ void GetBatch::look_up() {
     member.is_remembered = hint != nullptr && to.layout.index().holds(hint->index);
     if (member.is_remembered) {
       member.index = hint->index;
+      member.slot = hint->slot;
       member.verb = static_cast<uint16_t>(slots_.read(to.slot_address(hint->index), kWordBytes));
     } else {
       const auto starts = to.layout.buckets(member.hash);
@@ -157,6 +159,7 @@ void GetBatch::after_slots() {
       hand_over_slots(member);
       continue;
     }
+    member.is_news = seen->slot != member.slot;
     member.index = seen->index;
     member.slot = seen->slot;
     any_expires |= member.slot.expires();
@@ -238,13 +241,14 @@ void GetBatch::check_records(Trip& trip) {
   if (open_trips_ == trips_.size()) {
     pool::prefetch(members_.data(), members_.size() * sizeof(Member));
     pool::prefetch(keys_.data(), keys_.size());
+    for (const Member& member : members_) {
+      if (member.is_news) cluster().hints().prefetch(member.hash);
+    }
   }
   drop_if_abandoned();
   Shard& its = shard();
   Hints& hints = cluster().hints();
   Results& results = engine().results();
-  for (Place place = trip.first; place != 0; place = members_[place - 1].next)
-    hints.prefetch(members_[place - 1].hash);
   const bool is_confirmed =
       its.confirmed(route(), begin(), Trust::kLease) || TESSERA_MUTANT(batch_unconfirmed);
   const Buffer& buffer = trip.run.answered() ? trip.run.buffer() : trip.pieces.buffer();
@@ -262,7 +266,7 @@ void GetBatch::check_records(Trip& trip) {
       hand_over(member).take_over_record(seen, record, buffer);
       continue;
     }
-    hints.note(member.hash, seen);
+    if (member.is_news) hints.note(member.hash, seen);
     const tessera_version version = version_of(its.geometry(), seen, *record);
     for_each_tag(member, [&](uint64_t tag) {
       tessera_result& result = results.add(tag, party().submitted, buffer, record->value, member.key_size);

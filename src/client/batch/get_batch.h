@@ -47,7 +47,8 @@ class GetBatch final : public Row {
     Place twin;
     Place next;  // In its trip.
     bool is_remembered;
-    bool has_left;
+    bool has_left : 1;
+    bool is_news : 1;  // Its hint does not show the slot as it is.
   };
   static_assert(sizeof(Member) == 64, "a member should take one cache line");
 
