@@ -33,10 +33,17 @@ The prototype had a second copy of the commit and of the deed's conditions, and 
 - A `Commit` has any number of records in one chunk. A lone write is a commit of one. There is no second order of deed, publish and release.
 - Only batches take latches now, so that code has left `Write`.
 - A batch also claims for a put with a version, and uses held numbers. If all its puts hold one, it takes two rounds, as rows did.
+- A batch whose route is being checked waits up to 10 ms for that. At first it went to rows, and an independent test found that a cluster with no lease then batched nothing, and had lost its deeds too.
 - A `VerbRun` gives many verbs one entry for their replies. The prototype's missed a notice of a cut in its middle, which left the publishes behind it in doubt for no reason.
 - A waiter looks six times, each after its own age, and at most 25 ms apart. The prototype waited for as long as the latch was fresh, so a dead holder cost 200 ms.
 
 The waiter's rule is that of any overwritten put, and `tests/model/waiter_test.cpp` checks it in 479,000 states. Each of its eight conditions is needed.
+
+## A match's save under a lease
+
+A transaction of a renewal and a put is five writes: the lock, the intent, the commit, the finish and the collection. It took 16 to 28 µs of the client's time and 9,860 bytes, against 5.4 µs and 2,680 for a put with a version.
+With the match as the anchor, its value would still be logged three times, by the lock, the commit and the collection. So no choice of anchor helps, and the transaction is as dear as it was.
+The manual now also gives the save by version, which a batch takes in two rounds. `AMatchIsSavedByItsVersion` shows that it shuts a frozen owner out.
 
 ## Where it meets the rest
 

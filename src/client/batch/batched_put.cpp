@@ -15,6 +15,7 @@ bool deed_names_key(const char* deed, Slot slot, KeyHash hash) {
 }  // namespace
 
 bool BatchedPut::choose_way(const Party& at) {
+  if (requests_.empty()) return false;
   const bool is_blind = all_blind(requests_);
   if (!std::ranges::all_of(requests_, suits) || (!is_blind && &requests_.front() != &requests_.back()) ||
       lacks_time(at))

@@ -100,9 +100,15 @@ void GetBatch::retry() {
 
 void GetBatch::start() {
   engine().gets().note_batch_size(members_.size());
+  if (!cluster().batching() || !awaits_check<&GetBatch::set_out>()) set_out();
+}
+
+void GetBatch::set_out() {
+  drop_if_abandoned();
   const bool is_usual = shared_route() && cluster().batching();
   bool any_stays = false;
   for (Member& member : members_) {
+    if (member.has_left) continue;
     if (is_usual && (!engine().may_apply_late(member.hash, key_of(member)) ||
                      TESSERA_MUTANT(batch_overtakes_unknown))) [[likely]] {
       any_stays = true;

@@ -75,6 +75,7 @@ class GetBatch final : public Row {
   void end(Cause /*cause*/) override {}
   ShardId find_shard() const override { return party().shard_number; }
 
+  void set_out();
   void look_up() override;
   void after_slots();
   void hand_over_slots(Member& member);

@@ -14,6 +14,11 @@ KeyWrites& PutBatch::add(const Submission& first) {
 // ---- The slots, and the numbers ----
 
 void PutBatch::start() {
+  for (const Put& put : puts_) put->begin();
+  if (!cluster().batching() || !awaits_check<&PutBatch::set_out>()) set_out();
+}
+
+void PutBatch::set_out() {
   const bool is_usual = shared_route() && cluster().batching() && home().open();
   if (is_usual) {
     shard().log().prepare();
@@ -21,7 +26,6 @@ void PutBatch::start() {
     link_ = route().home().peer->shared_link();
   }
   for_each_put([&](const Put& put) {
-    put->begin();
     if (is_usual && put->choose_way(party())) return true;
     hand_over(*put).take_over();
     return false;

@@ -23,6 +23,7 @@ class PutBatch final : public PutRow {
 
   void start() override;
   void retry() override;
+  void set_out();
   void look_up() override;
   void after_slots();
   bool may_log();

@@ -22,6 +22,10 @@ struct Party : ListHook, Pooled {
 
   // Takes the shard's latest route. False, with the old one kept, if there is none for it yet.
   bool find_route();
+  // After that has failed: whether the shard has a route, which it has yet to check.
+  bool is_in_check() const {
+    return shard != nullptr && (use == Use::kRead ? shard->latest_read_route() : shard->latest_route());
+  }
   // See read/outage.h.
   bool doubts_absence(Bytes key) const {
     return had_doubts && !(was_refilled && has_prefix(shard->view().spec.refill.prefixes, key));

@@ -71,6 +71,19 @@ Task<bool> Row::sleep(Duration pause) {
   co_return true;
 }
 
+// A check takes one round trip, unless something is wrong. Rows then wait for that in their Lot.
+Task<bool> Row::await_check() {
+  constexpr Duration kLongestCheck = 10ms;
+  TESSERA_PROBE("batch waited for a check");
+  Party& own = alone();
+  Env& env = cluster().env();
+  const Time until = env.now() + kLongestCheck;
+  do {
+    co_await cluster().heard().wait_at_most(until - env.now());
+  } while (!own.find_route() && own.is_in_check() && env.now() < until);
+  co_return true;
+}
+
 Task<bool> Row::await_time() {
   TESSERA_PROBE("time awaited");
   Job& own = job();

@@ -108,6 +108,15 @@ class Row : protected Round, public Pooled {
     return true;
   }
 
+  // For a batch that starts with no route. Returns false unless the route is only being checked, as it is for
+  // every request of a cluster with no lease. It then waits a little for that, and runs `Next` either way.
+  template <auto Next>
+  bool awaits_check() {
+    if (shared_route() || !party_->is_in_check()) return false;
+    detour_then<Next>(await_check());
+    return true;
+  }
+
   // Runs a coroutine, and then `Next` with what it yields.
   template <auto Next, class T>
   void detour(Task<T> task) {
@@ -145,6 +154,7 @@ class Row : protected Round, public Pooled {
   void ask_standbys(Trust trust, Step again);
   Task<> go_on_if(Task<bool> task, Step next);
   Task<bool> sleep(Duration pause);
+  Task<bool> await_check();
   Task<bool> await_time();
 
   uint32_t place_ = 0;  // Its place among the engine's rows.

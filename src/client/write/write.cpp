@@ -10,6 +10,11 @@ Write::Write(Party& party, const Submission& first) : Row(party), KeyWrites(firs
 
 void Write::start() {
   requests_.splice(requests_.end(), queued_);
+  set_out();
+}
+
+// Whatever has queued since the party began must wait for the next write.
+void Write::set_out() {
   if (!lacks_time(party())) return Row::start();
   job().needs_time = true;
   resume();

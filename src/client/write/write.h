@@ -28,7 +28,7 @@ class Write final : public Row, public KeyWrites {
   // take_over.cpp. For a put that has left its batch: at the start, when the home has failed it, with what
   // its first round has shown, after waiting for a rival, or with a record that was not published.
   Write(Party& party, KeyWrites& put);
-  void take_over() { start(); }
+  void take_over() { set_out(); }
   void take_over_trouble() { retry(); }
   void take_over_slot() { see(seen_); }
   void take_over_buckets(std::array<Slice, kKeyBuckets> buckets);
@@ -130,6 +130,7 @@ class Write final : public Row, public KeyWrites {
 
   // write.cpp
   void start() override;
+  void set_out();
   // `fetch` is what a detour has yielded.
   void step(Fetch fetch);
   void go_on() { step(Fetch::kFound); }

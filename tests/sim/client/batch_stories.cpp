@@ -113,6 +113,26 @@ void a_batchs_claim_is_stale(Stage& stage) {
   audit_copies(stage);
 }
 
+// Ann is frozen with a save under way, and Bo takes her match over.
+void a_match_is_saved_by_its_version(Stage& stage) {
+  ClientProcess& ann = stage.client("match");
+  tessera_version saved = stage.get(ann, "match").version;
+  for (const char* state : {"1", "2"}) saved = call(stage, ann, putting_if("match", state, saved)).version;
+  stage.must_reach("held number used in a batch");
+  const auto late = stage.start(ann, putting_if("match", "3", saved));
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  ClientProcess& bo = stage.client("bo");
+  const Answer state = stage.get(bo, "match");
+  expect(call(stage, bo, putting_if("match", state.value, state.version)).status == TESSERA_OK,
+         "Bo takes over");
+  stage.release(ann, stage.home());
+  expect(stage.finish(late).status == TESSERA_CONFLICT, "the old owner is shut out");
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("match", "2");
+}
+
 // Bo has logged under the number that he holds, and Ann holds the one after an older version.
 void a_held_number_is_out_of_date(Stage& stage) {
   stock(stage, "shield");
@@ -292,6 +312,8 @@ std::vector<Story> batch_stories() {
                                .extent_bytes = 64 * kKiB,
                                .region_bytes = 2 * kMiB,
                                .batches = true};
+  Stage::Cast no_lease = kRoomy;
+  no_lease.lease_ms = 0;
   // It ends while a latch still counts as fresh.
   constexpr Stage::Cast kQuickFailover{.lease_ms = 5, .batches = true};
   return {
@@ -300,7 +322,9 @@ std::vector<Story> batch_stories() {
       {"ABatchMeetsAnIntent", a_batch_meets_an_intent, kCast, {"batch_ignores_guards"}},
       {"ABatchOfGetsOutlastsItsDeadline", a_batch_of_gets_outlasts_its_deadline, kCast},
       {"AGamesWritesStayInTheirBatches", a_games_writes_stay_in_their_batches, kRoomy},
+      {"AGamesWritesStayInTheirBatchesWithNoLease", a_games_writes_stay_in_their_batches, no_lease},
       {"ABatchsClaimIsStale", a_batchs_claim_is_stale, kCast, {"batch_assumes_its_claim"}},
+      {"AMatchIsSavedByItsVersion", a_match_is_saved_by_its_version, kCast},
       {"AHeldNumberIsOutOfDate", a_held_number_is_out_of_date, kCast, {"held_for_any_version"}},
       {"AWriteExpiresBehindABatch", a_write_expires_behind_a_batch, kCast},
       {"ABatchedPutFollowsAnAbandonedOne", a_batched_put_follows_an_abandoned_one, kCast},
