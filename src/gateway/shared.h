@@ -51,6 +51,7 @@ struct Shared {
   std::vector<Courier*> couriers;
 
   std::atomic<uint64_t> connections = 0;
+  std::atomic<uint64_t> blocked = 0;  // Those that wait for an element.
   Budget memory{settings.budget_bytes()};
 
   std::atomic<uint64_t> accepted = 0;

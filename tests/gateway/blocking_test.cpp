@@ -10,14 +10,21 @@ namespace {
 
 constexpr const char* kNothing = "*-1\r\n";
 
-using BlockingPops = TwoGateways;
+class BlockingPops : public TwoGateways {
+ protected:
+  void until_blocked(int count) {
+    RawClient redis = connect();
+    const std::string line = "blocked_clients:" + std::to_string(count) + "\r";
+    ASSERT_TRUE(support::eventually([&] { return redis("INFO clients").find(line) != std::string::npos; }));
+  }
+};
 
 TEST_F(BlockingPops, EachKindWaitsForAPushThroughAnotherGateway) {
   RawClient pusher = connect_to_second();
   RawClient redis = connect();
   const auto after = [&](const std::string& pop, const std::string& push) {
     redis.send(pop + "\r\nECHO next\r\n");
-    EXPECT_EQ(pusher("BLPOP never 0.02"), kNothing);
+    until_blocked(1);
     EXPECT_EQ(pusher(push), integer(1));
     const std::string reply = redis.reply();
     EXPECT_EQ(redis.reply(), bulk("next"));
@@ -30,6 +37,13 @@ TEST_F(BlockingPops, EachKindWaitsForAPushThroughAnotherGateway) {
   EXPECT_EQ(after("BRPOPLPUSH a moved 0", "RPUSH a 5"), bulk("5"));
   EXPECT_EQ(after("BZPOPMIN y z 0", "ZADD z 1.5 m"), encode({"z", "m", "1.5"}));
   EXPECT_EQ(after("BZMPOP 0 1 z MAX", "ZADD z 2 n"), "*2\r\n" + bulk("z") + "*1\r\n" + encode({"n", "2"}));
+  for (int round = 0; round < 8; ++round) {
+    redis.send("BLPOP urgent usual 0\r\n");
+    until_blocked(1);
+    for (const char* line : {"MULTI", "RPUSH usual 1", "RPUSH urgent 2", "EXEC"}) pusher(line);
+    EXPECT_EQ(redis.reply(), encode({"urgent", "2"}));
+    EXPECT_EQ(pusher("DEL usual"), integer(1));
+  }
   EXPECT_EQ(redis("BRPOP a moved 0"), encode({"moved", "4"}));
 
   for (const char* line : {"MULTI", "BLPOP a 0", "BLPOP a moved 0"}) redis(line);
@@ -54,7 +68,7 @@ TEST_F(BlockingPops, AWaiterThatHasLeftTakesNothingAndHoldsNothingUp) {
   EXPECT_EQ(redis("BLPOP jobs 0"), encode({"jobs", "1"}));
 
   redis.send("BLPOP jobs 0\r\n");
-  EXPECT_EQ(connect()("BLPOP never 0.02"), kNothing);
+  until_blocked(1);
   gateway.signal(SIGTERM);
   EXPECT_EQ(redis.reply(), kNothing);
   EXPECT_EQ(redis.reply(), "");

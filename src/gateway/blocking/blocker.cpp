@@ -23,9 +23,12 @@ Task<> Blocker::run(const Command& command, OwnedArgs args) {
   Charge charge(session_.memory);
   charge.set(2 * args.bytes());
   // The first key alone needs no transaction, and is the one that a busy queue uses.
-  if (co_await attempt(command, wish.for_source(0))) co_return;
+  if (co_await attempt(command, wish.for_first_source())) co_return;
   if (wish.sources.size() > 1 && co_await attempt(command, args)) co_return;
-  if (co_await wait(command, wish, began)) co_return;
+  ++session_.shared.blocked;
+  const bool has_replied = co_await wait(command, wish, began);
+  --session_.shared.blocked;
+  if (has_replied) co_return;
   std::string text;
   Reply(text, session_.protocol).null_array();
   session_.output.append(text);
@@ -37,7 +40,8 @@ Task<bool> Blocker::wait(const Command& command, const Wish& wish, Time began) {
   while (!has_given_up_) {
     if (const std::optional<size_t> source = member.call()) {
       wake_.soon();
-      const bool has_replied = co_await attempt(command, wish.for_source(*source));
+      const bool has_replied =
+          co_await attempt(command, *source == 0 ? wish.for_first_source() : OwnedArgs(wish.args));
       member.report(has_replied ? PopLines::Luck::kFoundOne : PopLines::Luck::kFoundNone);
       if (has_replied) co_return true;
     }

@@ -108,22 +108,22 @@ bool blocks(const Command& command) {
   return std::less_equal()(kCommands.data(), &command) && std::less_equal()(&command, &kCommands.back());
 }
 
-Wish::Wish(const Command& command, Args args)
-    : type(command.name.starts_with("bz") ? TESSERA_SORTED_SET : TESSERA_LIST), args_(args) {
+Wish::Wish(const Command& command, Args its_args)
+    : args(its_args), type(command.name.starts_with("bz") ? TESSERA_SORTED_SET : TESSERA_LIST) {
   const KeyPlaces keys = command.shared->find_keys(args);
   first_source_ = keys.first;
   sources = args.from(keys.first, command.shared->run == move ? 1 : keys.count);
   timeout = timeout_argument(args[keys.first == 0 ? args.size() - 1 : 0]);
 }
 
-OwnedArgs Wish::for_source(size_t index) const {
+OwnedArgs Wish::for_first_source() const {
   OwnedArgs words;
   if (first_source_ > 0) {
-    words.add(args_[0]);
+    words.add(args[0]);
     words.add("1");
   }
-  words.add(sources[index]);
-  words.add(args_.from(first_source_ + sources.size()));
+  words.add(sources[0]);
+  words.add(args.from(first_source_ + sources.size()));
   return words;
 }
 

@@ -15,17 +15,17 @@ bool blocks(const Command& command);
 // What such a command waits for.
 struct Wish {
   // Throws a Refusal if the timeout is wrong.
-  Wish(const Command& command, Args args);
+  Wish(const Command& command, Args its_args);
 
-  // The arguments of the same command on only one of its sources.
-  OwnedArgs for_source(size_t index) const;
+  // The arguments of the same command on only the first of its sources.
+  OwnedArgs for_first_source() const;
 
+  Args args;
   Args sources;
   tessera_type type;
   std::optional<Duration> timeout;
 
  private:
-  Args args_;
   size_t first_source_;
 };
 

@@ -65,9 +65,10 @@ Task<> PopLines::serve(Lines::iterator line) {
 Task<> PopLines::call_waiters(Line& line, std::optional<tessera_type> type) {
   for (line.luck = Luck::kUntried; line.luck != Luck::kFoundNone;) {
     const auto next = std::ranges::find_if(line.places, [type](const Member::Place& place) {
-      return !place.member->call_ && type.value_or(place.member->type_) == place.member->type_;
+      return type.value_or(place.member->type_) == place.member->type_;
     });
-    if (next == line.places.end()) break;
+    // One that another line has called keeps its place, since it may come back with nothing.
+    if (next == line.places.end() || next->member->call_) break;
     Member& member = *next->member;
     member.call_ = &*next - member.places_.data();
     member.called_.notify();

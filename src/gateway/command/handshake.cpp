@@ -243,7 +243,8 @@ void info(Args args, Session& session, Reply& reply) {
   section("Server", {line("redis_version", kRedisVersion), "server_name:tessera",
                      line("tessera_version", TESSERA_VERSION), "redis_mode:standalone",
                      line("process_id", ::getpid()), line("tcp_port", shared.port)});
-  section("Clients", {line("connected_clients", shared.connections.load())});
+  section("Clients", {line("connected_clients", shared.connections.load()),
+                      line("blocked_clients", shared.blocked.load())});
   section("Persistence", {"loading:0"});
   section("Stats", {line("total_connections_received", shared.accepted.load()),
                     line("total_commands_processed", shared.commands.load()),
