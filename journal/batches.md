@@ -39,6 +39,25 @@ The prototype had a second copy of the commit and of the deed's conditions, and 
 
 The waiter's rule is that of any overwritten put, and `tests/model/waiter_test.cpp` checks it in 479,000 states. Each of its eight conditions is needed.
 
+## What the profile showed next
+
+These are a client's µs for a tick of the main job, with the generator. The builds ran side by side on six busy cores of an Intel Xeon, without link-time optimisation. Runs of one build differ by about 10.
+
+| change | before | after | verdict |
+|---|---|---|---|
+| A get writes no hint that is current. | 741, 755 | 738, 755 | Kept, with no gain that shows. |
+| That, and requests are counted with narrow loads. | 816 | 801 | The stall only moved. |
+| Hints are prefetched one by one, and not 32 at a time. | 728 | 733 | Dropped. |
+| A submit does not put cancellations off. | 738, 755, 583 | 728, 748, 573 | Dropped. It is worth 1% of the client's time, and has [a reason](bugs/cancellation-acts-in-a-submit.md). |
+| **`vzeroupper` after ISA-L and xxHash** | 724 | **583** | Kept. |
+
+Two single instructions had 38 and 31 µs. Both were 16-byte loads, so the first guess was that they waited for stores to cold memory, and the second that hints missed the TLB. Both guesses were wrong.
+When such a load was taken out, the time moved to the next instruction that used an SSE register, even in the generator. Debian's ISA-L has no `vzeroupper` at all, and its xxHash has two.
+So the upper halves of the vector registers stayed in use, and each change between SSE code and the C library's `memcpy` cost about 180 ns. `WideVectors` now clears them, for keepers too.
+Earlier profiles were taken on AMD processors, which are not known to have that penalty.
+
+The seven copies of a put's value remain. One is the client's, into the frame, and four are the kernel's. The two others are the servers', from their buffers into the region.
+
 ## A match's save under a lease
 
 A transaction of a renewal and a put is five writes: the lock, the intent, the commit, the finish and the collection. It took 16 to 28 µs of the client's time and 9,860 bytes, against 5.4 µs and 2,680 for a put with a version.

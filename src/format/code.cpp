@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 
+#include "base/wide_vectors.h"
+
 namespace tessera {
 namespace {
 
@@ -24,6 +26,7 @@ ErasureCode::ErasureCode(uint32_t k, uint32_t m)
 }
 
 void ErasureCode::encode(std::span<char*> columns, size_t length) {
+  const WideVectors wide;
   ec_encode_data(static_cast<int>(length), k_, m_, encoding_.data(), raw(columns.data()),
                  raw(columns.data() + k_));
 }
@@ -32,6 +35,7 @@ void ErasureCode::decode(uint32_t column, uint32_t sources, std::span<char*> fro
   Tables& tables = decodings_[{column, sources}];
   if (tables.empty()) tables = decoding_tables(column, sources);
   char* target = into.data();
+  const WideVectors wide;
   ec_encode_data(static_cast<int>(into.size()), k_, 1, tables.data(), raw(from.data()), raw(&target));
 }
 

@@ -5,8 +5,13 @@
 #include <xxh_x86dispatch.h>  // Redirects the calls below to the widest vectors that the processor has.
 #endif
 
+#include "base/wide_vectors.h"
+
 namespace tessera {
 
-uint64_t checksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+uint64_t checksum(Bytes bytes) {
+  const WideVectors wide;
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/wide_vectors.h"
 #include "format/extensions.h"
 #include "format/index_map.h"
 
@@ -104,6 +105,7 @@ bool take_options(uint64_t flags, Record& record) {
 }
 
 uint32_t crc32c(Bytes bytes, uint32_t start) {
+  const WideVectors wide;
   return crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
                      static_cast<int>(bytes.size()), start);
 }
