@@ -24,7 +24,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .view_bytes = cast.view_bytes,
                           .max_segments = cast.max_segments,
                           .extent_bytes = cast.extent_bytes,
-                          .cell_bytes = cast.extent_bytes >= 2 * kMiB ? 16384U : 64U,
+                          .cell_bytes = 64,
                           .log_bytes = cast.log_bytes,
                           .log_unit_bytes = cast.log_unit_bytes,
                           .first_index_slots = cast.slots,

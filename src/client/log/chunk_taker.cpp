@@ -5,16 +5,13 @@
 #include "base/check.h"
 #include "client/routing/cluster.h"
 
-#include <cstdlib>
-#define X(n) ([]{ static const int v = std::getenv("X_" #n) ? std::atoi(std::getenv("X_" #n)) : 0; return v; }())
 namespace tessera {
 namespace {
 
 constexpr uint32_t kWindowUnits = 64;
 // Folds free the log in long stretches, so a narrow window can show no room in a log that is half empty.
 constexpr uint32_t kWindowUnitsAfterAMiss = 512;
-constexpr uint64_t kLeastReachBytes = 2 * kMiB;
-constexpr uint32_t kMostLosses = 6;
+constexpr uint64_t kLeastReachBytes = 32 * kMiB;
 constexpr Duration kRideOfALook = 50ms;
 constexpr Duration kBeforeReserving = 10ms;
 // The upper half may have the only room, if no keeper is folding.
@@ -124,14 +121,6 @@ void ChunkTaker::adjust_reach(size_t free_units) {
   if (free_units * 8 > window_.size() * 7) reach_ -= reach_ / 16;
 }
 
-// A take that fails gives back what it got, so a crowd of them can leave the table looking empty. Only the lost
-// races show them. One may be chance.
-void ChunkTaker::note_lost_race() {
-  TESSERA_PROBE("race for a chunk lost");
-  losses_ = std::min(losses_ + 1, kMostLosses);
-  if (X(REACH) && losses_ >= uint32_t(X(REACH))) reach_ = std::min(2 * reach_, writable_units(shard_) / 4 * 3);
-}
-
 bool ChunkTaker::log_holds_much() const { return reach_ > units_for(kLeastReachBytes); }
 
 // The pace is for a chunk of the usual size, and others count by their bytes.
@@ -145,7 +134,7 @@ uint32_t ChunkTaker::wanted_units(const Demand& demand) const {
   const uint64_t log_bytes = shard_.view().writable_log_bytes();
   const uint64_t later = std::min(demand.usual_bytes, log_bytes / (crowded_ ? 4096 : 256));
   const uint64_t due = std::min(demand.due_bytes, log_bytes / (crowded_ ? 256 : 64));
-  return units_for(std::max(demand.frame_bytes, std::max(later, due) >> (X(LESS) ? std::min(6U, misses_ - std::min<uint32_t>(misses_, X(LESS))) : 0)));
+  return units_for(std::max({demand.frame_bytes, later, due}));
 }
 
 // The first of `wanted` units, or else the longest that is near. All who share a window would find the same
@@ -201,14 +190,12 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
     if (first_ >= theirs) co_return Result::kHeldBack;
     window_.resize(std::min<size_t>(window_.size(), theirs - first_));
   }
-  const uint32_t wanted = X(ALIGN) && log_holds_much() ? std::max(needed, std::bit_floor(wanted_units(demand))) : wanted_units(demand);
+  const uint32_t wanted = wanted_units(demand);
   Random& random = shard_.cluster().random();
   // Writers of large records all read the whole table, and those that have lost a race may share a window. So
   // each starts its search somewhere else.
-  const bool anywhere = std::exchange(missed_, true) || is_large(needed) || (X(ANY) && log_holds_much());
-  uint32_t from = anywhere ? random_free_place() : 0;
-  if (X(ALIGN) && log_holds_much()) from = round_up(first_ + from, wanted) - first_;
-  Run run = find_free_run(from, needed, wanted);
+  const bool anywhere = std::exchange(missed_, true) || is_large(needed);
+  Run run = find_free_run(anywhere ? random_free_place() : 0, needed, wanted);
   if (run.units < needed && anywhere) run = find_free_run(0, needed, wanted);
   if (is_large(needed) && reservation_.ticket != 0) run = free_run_in_upper_half(needed).value_or(run);
   if (holds_reservation() && reservation_.first >= first_) {
@@ -226,8 +213,7 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   if (starves && is_large(needed) && misses_ > 1) reserve(needed, demand.waited, true);
   // A write keeps its chunk open for three round trips.
   const Time now = shard_.cluster().env().now();
-  const bool for_long = X(LONG) && log_holds_much() && run.units == 1 && 2 * demand.usual_bytes < shard_.geometry().log_unit_bytes;
-  const bool slow = for_long || shard_.cluster().is_neglected(now) ||
+  const bool slow = shard_.cluster().is_neglected(now) ||
                     4 * links_[0]->round_trip(now) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
   const auto taken = std::allocate_shared<Chunk>(
       pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
@@ -247,7 +233,6 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   if (route != shard_.latest_route()) co_return Result::kTrouble;
   if (!taken->was_free(before)) {
     taken->give_back();
-    if (starves) note_lost_race();
     // A slow writer may always see room, and always be too late for it. But not this run again: what each try
     // leaves on a standby can spoil the next.
     std::fill_n(window_.begin() + run.start, run.units, looks_taken());
@@ -257,9 +242,6 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   chunk = taken;
   taken_at_ = shard_.cluster().env().now();
   taken_units_ = run.units;
-  took_for_long_ = for_long;
-  losses_ -= losses_ > 0 ? 1 : 0;
-  TESSERA_PROBE("chunk taken");
   missed_ = false;
   withdraw();
   co_return Result::kTaken;

@@ -28,8 +28,6 @@ class ChunkTaker {
   Task<bool> look(std::shared_ptr<Route> route, Demand demand);
   Task<Result> take(std::shared_ptr<Route> route, Demand demand, std::shared_ptr<Chunk>& chunk);
   Time taken_at() const { return taken_at_; }
-  // Whether keepers will wait longer than usual for that chunk, so that its few frames can share it.
-  bool took_for_long() const { return took_for_long_; }
   // Whether writers have had to go beyond the low part of a large log.
   bool log_holds_much() const;
   // Whether writes outrun folding. A line also stands for a failover, a slow link or one long run.
@@ -56,7 +54,6 @@ class ChunkTaker {
   bool holds_reservation() const { return ticket_ != 0 && reservation_.ticket == ticket_; }
   bool another_holds_reservation() const { return reservation_.ticket != 0 && !holds_reservation(); }
   void adjust_reach(size_t free_units);
-  void note_lost_race();
   void choose_window(const Demand& demand);
   uint32_t wanted_units(const Demand& demand) const;
   Run find_free_run(uint32_t from, uint32_t needed, uint32_t wanted) const;
@@ -81,9 +78,7 @@ class ChunkTaker {
   Duration pace_{0};
   Time taken_at_;
   uint32_t taken_units_ = 0;
-  bool took_for_long_ = false;
   uint32_t misses_ = 0;
-  uint32_t losses_ = 0;  // Races that it has lost, less those that it has won since.
   bool missed_ = false;  // At the last try, even if nothing was waiting for that.
   Reservation reservation_;
   Time reservation_since_;

@@ -3,8 +3,6 @@
 #include "sim/probes.h"
 #include "sim/stories.h"
 
-#include <cstdlib>
-#define X(n) ([]{ static const int v = std::getenv("X_" #n) ? std::atoi(std::getenv("X_" #n)) : 0; return v; }())
 namespace tessera::sim {
 namespace {
 
@@ -225,40 +223,6 @@ void a_steady_load_has_few_polls_and_a_burst_is_seen(Stage& stage) {
   for (const Stage::Pending& put : burst) stage.finish(put);
 }
 
-void crowd_trial(Stage& stage) {
-  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
-  std::vector<ClientProcess*> writers(X(N) ? X(N) : 113);
-  for (ClientProcess*& writer : writers) writer = &stage.client("", 5s);
-  for (ClientProcess* writer : writers) stage.get(*writer, "x");
-  stage.world.run_for(1s);
-  stage.network.weather.latency = X(LAT) * 1ms;
-  uint64_t takes = 0, lost = 0, noroom = 0, held = 0, failed = 0, msgs = 0, open = 0, cut = 0;
-  const ProbeWatch watch([&](std::string_view n) { takes += n == "chunk taken"; lost += n == "race for a chunk lost"; noroom += n == "no chunk to be had"; held += n == "take held back"; cut += n == "client cut for an open chunk"; });
-  stage.network.on_send = [&](const Machine& from, const Machine&, Bytes) { msgs += from.name[0] == 'c'; };
-  std::vector<double> waits;
-  uint64_t serial = 0;
-  const Duration until = stage.world.now() + X(SECS) * 1s;
-  std::function<void(size_t, size_t)> put = [&](size_t i, size_t bytes) {
-    const Duration start = stage.world.now();
-    ++open;
-    ++serial;
-    writers[i]->submit(putting(fmt::format("{}.{}", i, X(BURST) ? serial % 127 : stage.world.dice.below(16)), fmt::format("{:.<{}}", serial, bytes)), [&, start, i, bytes](const Request&, const Answer& a) {
-      if (X(BURST) && stage.world.now() < until) put(i, bytes);
-      failed += a.status != TESSERA_OK; --open;
-      waits.push_back((stage.world.now() - start) / 1ms);
-    });
-  };
-  const Duration began = stage.world.now();
-  for (size_t i = 0; i < writers.size(); ++i) for (int n = 0; n < X(BURST); ++n) put(i, 4000);
-  for (int ms = 0; ms < X(SECS) * 1000; ++ms, stage.world.run_for(1ms))
-    for (size_t i = 0; i < writers.size(); ++i) if (stage.world.dice.below(1000) < uint64_t(X(RATE))) put(i, 1200);
-  stage.await("done", [&] { return open == 0; }, 60s);
-  std::ranges::sort(waits);
-  fmt::print("puts {} failed {} p50 {} p99 {} max {} took {}ms takes {} lost {} noroom {} held {} cut {} msgs/put {:.2f} log {}%\n", waits.size(), failed, waits[waits.size()/2], waits[waits.size()*99/100], waits.back(), (stage.world.now() - began) / 1ms, takes, lost, noroom, held, cut, 1.0 * msgs / waits.size(), stage.run(stage.inspect()).total.log_bytes * 100 / stage.view().log_bytes());
-  std::fflush(stdout);
-  std::_Exit(0);
-}
-
 // ---- Logs that change size ----
 
 // Each writer puts one of its keys, and then reads another.
@@ -420,7 +384,6 @@ std::vector<Story> scheduler_stories() {
         .extent_bytes = 16 * kKiB,
         .region_bytes = kMiB},
        {}},
-      {"CrowdTrial", crowd_trial, {.servers = 4, .fold_age_ms = 2000, .slots = 32768, .log_bytes = uint32_t(X(LOG) ? X(LOG) : 16) * 1024 * 1024, .log_unit_bytes = 16 * kKiB, .max_value_bytes = 4096, .extent_bytes = 2 * kMiB, .region_bytes = 256 * kMiB}, {}},
       {"WritesOutgrowTheLog",
        writes_outgrow_the_log,
        {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
