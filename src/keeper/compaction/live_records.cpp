@@ -62,11 +62,13 @@ Task<bool> read_live_records(ShardOwner& owner, const Segment& segment, std::spa
 
   records.clear();
   uint64_t next = part.begin;
+  uint64_t confirmed = next;  // The size of a dead record counts only once something is found behind it.
   // Bytes that were not read may be those of an earlier part, so it goes no further than the next death.
   while (next < part.end && (deaths.empty() || next <= deaths.front().offset())) {
     const Bytes rest = bytes_in(bytes).substr(next - part.begin);
     uint64_t size = 0;
-    if (!deaths.empty() && next == deaths.front().offset()) {
+    const bool is_dead = !deaths.empty() && next == deaths.front().offset();
+    if (is_dead) {
       size = size_of_dead(owner.codec(), deaths.front(), rest);
       if (size != 0) TESSERA_PROBE("dead record skipped");
       deaths = deaths.subspan(1);
@@ -77,10 +79,11 @@ Task<bool> read_live_records(ShardOwner& owner, const Segment& segment, std::spa
       records.push_back({rest.substr(0, size), segment_address(owner.geometry(), {segment.id, next})});
     }
     if (size == 0) break;
+    confirmed = next + (is_dead ? 0 : size);
     next += size;
   }
-  part.end = next;
-  co_return next > part.begin;
+  part.end = next == segment.stripes * segment.stripe_bytes(owner.geometry()) ? next : confirmed;
+  co_return part.end > part.begin;
 }
 
 }  // namespace tessera

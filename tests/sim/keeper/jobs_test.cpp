@@ -280,6 +280,15 @@ TEST_F(Deaths, WhoseHeaderIsDamagedHideNoRecord) {
   EXPECT_EQ(folded_value(live_slot(sword)), "s");
 }
 
+TEST_F(Deaths, WhoseSizeIsDamagedLeaveTheWalkAtARecordsStart) {
+  const Column& column = victim->segment.columns[0];
+  char* header = &cluster.servers.at(column.member - 1).region()[owner.reader().address(column, 0)];
+  header[16] ^= 4;
+  ASSERT_EQ(RecordCodec::peek_size(header), kDeadBytes - 8);
+  clean();
+  EXPECT_EQ(folded_value(live_slot(sword)), "s");
+}
+
 TEST_F(Deaths, AreReadWholeWhileAColumnIsLost) {
   const auto lost =
       std::ranges::find_if(victim->segment.columns, [](Column column) { return column.member > 2; });
