@@ -82,6 +82,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A shard on many threads, and what folds still cost](cheaper-folds.md)
 - [Folds that leave dead frames unread, and what keepers still cost](dead-frames.md)
 - [Keepers that read only live bytes](live-bytes.md)
+- [A crowd of writers over long round trips](crowds-of-writers.md)
 - [A keeper's jobs, side by side](keeper-lanes.md)
 - [Expiry that keeps up with writes](expiry-in-folds.md)
 - [Folds, cleaning and scrubs on what the links spare](upkeep-on-spare-links.md)

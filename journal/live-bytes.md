@@ -26,6 +26,7 @@ A fold reads each checkpoint slot that it replaces, to count live bytes. If that
 | **A note counts if the header there has its version** | Chosen. Anything else ends the part, and the old walk reads it whole. |
 
 No checksum covers a skipped header, and one flipped bit in its size could jump over a small live record. So the bytes between the least size that the slot allows and the stated one must hold no record.
+That was not enough. An independent test flipped a size so that it ended inside a record, the next part began there, and the segment counted as damaged beyond repair. A part now ends only where a checksum or a noted header has confirmed a record's bounds.
 Notes take 12 bytes, and at most one for 2 KiB of a segment. That is 0.2% of the data in the main job.
 
 ## The log
@@ -58,6 +59,8 @@ It was not built. These are records that cleaning moves for each write, in a mod
 | As now, with a victim's age weighed by the power 0 or 1, for 0.5 | 1.10, 0.88 | 1.23, 1.12 |
 
 A shard of the main job has some 25 segments. Each further open one holds garbage that cannot be cleaned, which undoes the gain. At a fleet's size the same model gave 0.55 for 0.71, so it may pay there. Each open segment would then need room in the capacity, which counts three.
+
+The other target was memory of 1.35 times the live bytes at a fleet's size, with no more traffic than before. That takes about 11% of garbage, where the model moves 1.46 records a write for 0.78, or 1.15 with sorting. Keepers would receive about what they used to, and send half as much again. So the default stays at 22%.
 
 ## Where they meet other features
 

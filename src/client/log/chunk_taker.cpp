@@ -12,6 +12,8 @@ constexpr uint32_t kWindowUnits = 64;
 // Folds free the log in long stretches, so a narrow window can show no room in a log that is half empty.
 constexpr uint32_t kWindowUnitsAfterAMiss = 512;
 constexpr uint64_t kLeastReachBytes = 32 * kMiB;
+constexpr uint32_t kTriesAtFullSize = 2;  // In a crowd. A shorter run is found sooner, and lost less often.
+constexpr uint32_t kMostHalvings = 6;
 constexpr Duration kRideOfALook = 50ms;
 constexpr Duration kBeforeReserving = 10ms;
 // The upper half may have the only room, if no keeper is folding.
@@ -134,7 +136,9 @@ uint32_t ChunkTaker::wanted_units(const Demand& demand) const {
   const uint64_t log_bytes = shard_.view().writable_log_bytes();
   const uint64_t later = std::min(demand.usual_bytes, log_bytes / (crowded_ ? 4096 : 256));
   const uint64_t due = std::min(demand.due_bytes, log_bytes / (crowded_ ? 256 : 64));
-  return units_for(std::max({demand.frame_bytes, later, due}));
+  const uint32_t halvings =
+      log_holds_much() ? std::min(std::max(misses_, kTriesAtFullSize) - kTriesAtFullSize, kMostHalvings) : 0;
+  return units_for(std::max(demand.frame_bytes, std::max(later, due) >> halvings));
 }
 
 // The first of `wanted` units, or else the longest that is near. All who share a window would find the same
@@ -192,9 +196,9 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   }
   const uint32_t wanted = wanted_units(demand);
   Random& random = shard_.cluster().random();
-  // Writers of large records all read the whole table, and those that have lost a race may share a window. So
-  // each starts its search somewhere else.
-  const bool anywhere = std::exchange(missed_, true) || is_large(needed);
+  // Writers of large records all read the whole table, and those of a crowd or that have lost a race may
+  // share a window. So each starts its search somewhere else.
+  const bool anywhere = std::exchange(missed_, true) || is_large(needed) || log_holds_much();
   Run run = find_free_run(anywhere ? random_free_place() : 0, needed, wanted);
   if (run.units < needed && anywhere) run = find_free_run(0, needed, wanted);
   if (is_large(needed) && reservation_.ticket != 0) run = free_run_in_upper_half(needed).value_or(run);
@@ -213,7 +217,10 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   if (starves && is_large(needed) && misses_ > 1) reserve(needed, demand.waited, true);
   // A write keeps its chunk open for three round trips.
   const Time now = shard_.cluster().env().now();
-  const bool slow = shard_.cluster().is_neglected(now) ||
+  // A crowd of writers that write little would fill the log with empty chunks, and the links with takes.
+  const bool for_long =
+      log_holds_much() && run.units == 1 && 2 * demand.usual_bytes < shard_.geometry().log_unit_bytes;
+  const bool slow = for_long || shard_.cluster().is_neglected(now) ||
                     4 * links_[0]->round_trip(now) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
   const auto taken = std::allocate_shared<Chunk>(
       pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
@@ -233,6 +240,8 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   if (route != shard_.latest_route()) co_return Result::kTrouble;
   if (!taken->was_free(before)) {
     taken->give_back();
+    // Takes that fail leave the table looking empty, so only lost races show how many writers there are.
+    if (starves) reach_ = std::min(2 * reach_, writable_units(shard_) / 4 * 3);
     // A slow writer may always see room, and always be too late for it. But not this run again: what each try
     // leaves on a standby can spoil the next.
     std::fill_n(window_.begin() + run.start, run.units, looks_taken());
@@ -242,6 +251,8 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   chunk = taken;
   taken_at_ = shard_.cluster().env().now();
   taken_units_ = run.units;
+  took_for_long_ = for_long;
+  TESSERA_PROBE("chunk taken");
   missed_ = false;
   withdraw();
   co_return Result::kTaken;

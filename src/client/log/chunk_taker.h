@@ -28,6 +28,8 @@ class ChunkTaker {
   Task<bool> look(std::shared_ptr<Route> route, Demand demand);
   Task<Result> take(std::shared_ptr<Route> route, Demand demand, std::shared_ptr<Chunk>& chunk);
   Time taken_at() const { return taken_at_; }
+  // Whether that chunk is to stay open for longer than usual, which its entries tell the keeper.
+  bool took_for_long() const { return took_for_long_; }
   // Whether writers have had to go beyond the low part of a large log.
   bool log_holds_much() const;
   // Whether writes outrun folding. A line also stands for a failover, a slow link or one long run.
@@ -78,6 +80,7 @@ class ChunkTaker {
   Duration pace_{0};
   Time taken_at_;
   uint32_t taken_units_ = 0;
+  bool took_for_long_ = false;
   uint32_t misses_ = 0;
   bool missed_ = false;  // At the last try, even if nothing was waiting for that.
   Reservation reservation_;

@@ -132,6 +132,7 @@ class LogFolder {
   LogSigns signs_;
   Word call_;
   Pacer pacer_;
+  bool is_far_ = false;  // From the home, as of the last poll.
   bool folded_ = false;  // Since the last poll.
 };
 

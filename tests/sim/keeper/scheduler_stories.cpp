@@ -223,6 +223,41 @@ void a_steady_load_has_few_polls_and_a_burst_is_seen(Stage& stage) {
   for (const Stage::Pending& put : burst) stage.finish(put);
 }
 
+// The log has as many units for each writer as one of 256 MiB has for 1,800.
+void a_crowd_writes_little_over_long_round_trips(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
+  std::vector<ClientProcess*> writers(56);
+  for (ClientProcess*& writer : writers) stage.get(*(writer = &stage.client("", 5s)), "sword");
+  stage.world.run_for(1s);
+  const Duration usual_latency = std::exchange(stage.network.weather.latency, 70ms);
+  uint64_t takes = 0;
+  const ProbeWatch watch([&](std::string_view name) { takes += name == "chunk taken" ? 1 : 0; });
+  std::vector<Stage::Pending> puts;
+  for (int step = 0; step < 2000; ++step, stage.world.run_for(10ms)) {
+    for (size_t i = step % 40; i < writers.size(); i += 40)
+      puts.push_back(
+          stage.start(*writers[i], putting(item((8 * i) + (step / 40 % 8)), std::to_string(step))));
+  }
+  for (const Stage::Pending& put : puts)
+    expect(stage.finish(put).status == TESSERA_OK, "every put is applied");
+  stage.network.weather.latency = usual_latency;
+  expect(stage.run(stage.inspect()).total.clients_cut == 0, "no writer is cut");
+  expect(takes < 500, "writers keep their chunks for longer than usual, which would take 700");
+}
+
+// The chunks take more room than a usual fold's bytes, and less than a sixth of the log.
+void one_fold_takes_many_empty_chunks(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
+  stage.world.run_for(2s);
+  for (int writer = 0; writer < 70; ++writer) stage.client(item(writer));
+  stage.world.run_for(4s);
+  int folds = 0;
+  const ProbeWatch watch([&](std::string_view name) { folds += name == "stripes written" ? 1 : 0; });
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 0; });
+  stage.until_folded();
+  expect(folds == 1, "one fold takes them all");
+}
+
 // ---- Logs that change size ----
 
 // Each writer puts one of its keys, and then reads another.
@@ -327,6 +362,13 @@ void data_needs_the_room_of_a_grown_log(Stage& stage) {
 
 std::vector<Story> scheduler_stories() {
   constexpr Stage::Cast kRoomy{.slots = 256, .log_unit_bytes = 128, .spare_voters = 5};
+  constexpr Stage::Cast kLarge{.servers = 4,
+                               .fold_age_ms = 2000,
+                               .slots = 2048,
+                               .log_bytes = 128 * kMiB,
+                               .log_unit_bytes = 256 * kKiB,
+                               .extent_bytes = kMiB,
+                               .region_bytes = 512 * kMiB};
   constexpr Stage::Cast kSmall{.servers = 4,
                                .fold_age_ms = 100,
                                .open_chunk_ms = 600,
@@ -384,6 +426,8 @@ std::vector<Story> scheduler_stories() {
         .extent_bytes = 16 * kKiB,
         .region_bytes = kMiB},
        {}},
+      {"ACrowdWritesLittleOverLongRoundTrips", a_crowd_writes_little_over_long_round_trips, kLarge, {}},
+      {"OneFoldTakesManyEmptyChunks", one_fold_takes_many_empty_chunks, kLarge, {}},
       {"WritesOutgrowTheLog",
        writes_outgrow_the_log,
        {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
