@@ -215,9 +215,9 @@ void a_steady_load_has_few_polls_and_a_burst_is_seen(Stage& stage) {
   }
   stage.network.on_send = nullptr;
   const Duration began = stage.world.now();
-  std::vector<Stage::Pending> burst;
-  for (int key = 0; key < 130; ++key)
-    burst.push_back(stage.start(client, putting(item(key), std::string(500, 'v'))));
+  std::vector<Stage::Pending> burst(130);
+  for (size_t key = 0; key < burst.size(); ++key)
+    burst[key] = stage.start(client, putting(item(key), std::string(500, 'v')));
   stage.until_probe("stripes written");
   expect(stage.world.now() < began + 350ms, "a burst is folded after one glance");
   for (const Stage::Pending& put : burst) stage.finish(put);
