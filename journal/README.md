@@ -159,6 +159,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Several keys in the gateway](gateway-several-keys.md)
 - [The gateway's password, and its flushes](gateway-password-and-flush.md)
 - [Restarting a gateway under load](gateway-restart.md)
+- [Watches, channels and blocking pops](channels.md)
 - [Scripts in the gateway](gateway-scripts.md)
 - [WATCH of an absent key](watch-of-an-absent-key.md)
 - [The gateway under Valkey's own tests](gateway-and-valkeys-tests.md)
