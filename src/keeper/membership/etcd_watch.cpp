@@ -2,20 +2,17 @@
 
 #include "format/archive.h"
 #include "format/offspring.h"
-#include "keeper/membership/awake_clock.h"
 #include "keeper/membership/later_spec.h"
-#include "remote/attendance.h"
 
 namespace tessera {
 namespace {
 
-// etcd takes some fifty wake-ups to fall asleep again, so the calls all come with those of the attendant.
-constexpr Duration kBetweenReads = kBetweenStamps;
+constexpr Duration kBetweenReads = 600ms;
 constexpr Duration kWhileWaiting = 100ms;
 constexpr Duration kHeartbeatTtl = 4s;
-constexpr Duration kBetweenHeartbeats = 3 * kBetweenReads;
+constexpr Duration kBetweenHeartbeats = 1500ms;
 // Each costs etcd a write to its disk.
-constexpr Duration kBetweenTrialCommits = 10 * kBetweenReads;
+constexpr Duration kBetweenTrialCommits = 5s;
 // A failover makes only a few calls, so it does no harm if each takes this long.
 constexpr Duration kHarmlessCall = 150ms;
 // So that one election, or one pause of this process, soon ceases to count.
@@ -67,7 +64,7 @@ Task<> EtcdWatch::keep_reading() {
     // A keeper that is blind waits to hear whether the others are too.
     const bool waits =
         !entries || !spec_ || (heartbeat_.blind_to != 0 && heartbeat_.blind_to != Heartbeat::kCannotTell);
-    co_await hurry_.wait_at_most(waits ? kWhileWaiting : until_next(env_, kBetweenReads));
+    co_await hurry_.wait_at_most(waits ? kWhileWaiting : kBetweenReads);
   }
 }
 
@@ -78,15 +75,14 @@ Task<> EtcdWatch::keep_announcing() {
     bool stored = false;
     if (!read_problem_)
       stored = co_await coordinator_.announce(kKeeperPrefix + name_, archive::encode(sent), kHeartbeatTtl);
-    if (sent == heartbeat_)
-      co_await hurry_.wait_at_most(stored ? until_next(env_, kBetweenHeartbeats) : kWhileWaiting);
+    if (sent == heartbeat_) co_await hurry_.wait_at_most(stored ? kBetweenHeartbeats : kWhileWaiting);
   }
 }
 
 // An etcd that is over its quota, or whose disk hangs, goes on answering reads and renewing leases.
 Task<> EtcdWatch::keep_trying_commits() {
   for (;;) {
-    co_await sleep_for(env_, commit_problem_ ? kWhileWaiting : until_next(env_, kBetweenTrialCommits));
+    co_await sleep_for(env_, commit_problem_ ? kWhileWaiting : kBetweenTrialCommits);
     const bool worked = co_await coordinator_.could_commit();
     note(commit_problem_, worked ? std::nullopt : std::optional(coordinator_.last_error()));
   }
