@@ -10,6 +10,13 @@
 |---|---|---|---|---|---|
 | Before | 2,845 | 1,700 | 529 | 963 | 23% |
 | With all below | 1,912 | 1,821 | 525 | 949 | 20% |
+| The same, in a later build | 1,932 | 1,748 | 498 | 804 | 22% |
+| That, with dead records read by cleaning | 2,368 | 1,704 | 483 | 860 | 20% |
+| With dead frames read by folds | 2,139 | 1,715 | 511 | 905 | 20% |
+| With no glances | 2,088 | 1,806 | 527 | 919 | 23% |
+| With all, four shards and 200,000 a second, twice | 1,507, 1,540 | 1,435, 1,487 | 472, 462 | 690, 703 | 23% |
+
+Each row is one run of 15 or 20 s on a very busy machine. **The target is missed with ten shards.** Three quarters of the bytes are now live records. By arithmetic, about 180 of the rest are each shard's reads of the chunk tables and the servers' extent tables, which do not grow with the load.
 
 On 32 quiet cores over loopback, keepers took 475, 495 and 499 ns for an operation of the main job before, and 432, 419 and 495 after. The host was slow in the last of those runs. Under 200 clients with ticks of 972 they took 601, 533 and 593, and then 456, 422 and 471, which includes [the growth of the logs](log-sizes.md).
 
@@ -61,6 +68,12 @@ It was not built. These are records that cleaning moves for each write, in a mod
 A shard of the main job has some 25 segments. Each further open one holds garbage that cannot be cleaned, which undoes the gain. At a fleet's size the same model gave 0.55 for 0.71, so it may pay there. Each open segment would then need room in the capacity, which counts three.
 
 The other target was memory of 1.35 times the live bytes at a fleet's size, with no more traffic than before. That takes about 11% of garbage, where the model moves 1.46 records a write for 0.78, or 1.15 with sorting. Keepers would receive about what they used to, and send half as much again. So the default stays at 22%.
+
+## An idle cluster
+
+Eight servers, two keepers and etcd at rest woke about 1,130 times a second, and took 50 ms of each second on a busy machine. The servers had 485 of those, etcd 470 and the keepers 175. A profile of the keepers is flat: no function of theirs has 4%.
+About ten calls a second cause etcd's share. A trial made each keeper's calls all at the same two instants of a second. etcd then woke 330 and 416 times, against 462 and 476, but the whole took 46 and 51 ms, against 48 and 52. That is within the noise, so it was taken out.
+The servers' wake-ups are the probes, pulses, stamps and counts, whose periods set how soon a fault is noticed.
 
 ## Where they meet other features
 
