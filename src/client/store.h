@@ -57,7 +57,7 @@ class Store {
   bool has_results() const;
   // Requests that have no result yet.
   size_t unfinished() const;
-  // Whether the homes are so overloaded that even gets are refused.
+  // Whether some shard is so overloaded that even gets are refused.
   bool is_throttled() const;
   // Whether a get keeps finding its record replaced and gone, or a write that is late or has long been losing
   // can go on, or a transaction competes for its keys. Each needs its next round trips to follow each other

@@ -22,11 +22,6 @@ constexpr Duration kOffenceCounts = 10s;
 
 }  // namespace
 
-Duration Laggards::queue_at(const Peer& peer, Time now) {
-  const Link* link = peer.current();
-  return link == nullptr ? 0ns : std::max(link->queued_for(now) - (link->quickest_reply() * 5 / 4), 0ns);
-}
-
 // The trouble may be a congested network, which whatever is done about a stall would keep congested.
 Duration Laggards::patience() const {
   return std::max(kLeastLag, kTimesTheOthers * peers_.sender().common_delay(env_.now()));

@@ -21,8 +21,6 @@ class Laggards {
   Laggards(Env& env, Peers& peers, IsDispensable is_dispensable)
       : env_(env), peers_(peers), is_dispensable_(std::move(is_dispensable)) {}
 
-  // For how much longer than the network explains the server has kept the client waiting, twice in a row.
-  static Duration queue_at(const Peer& peer, Time now);
   // For how long a server may owe a reply and say nothing, before it counts as stalled.
   Duration patience() const;
   bool is_stalled(const Peer& peer) const;

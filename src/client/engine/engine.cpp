@@ -9,6 +9,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kWatchInterval = 25ms;
+constexpr int kStepsOfAPatientGet = 10;
 
 // The visitor may end the row, or put it in another line.
 void take_each(List<Party>& line, auto visit) {
@@ -48,23 +49,12 @@ Party& Engine::own_party(ShardId shard, Use use) {
   return fresh_parties_.back();
 }
 
-Party& Engine::choose_party(ShardId shard, Use use, Duration timeout) {
-  // Rows that come within so long count as submitted together.
-  constexpr Duration kTogether = 100us;
+Party& Engine::new_party(ShardId shard, Use use, Duration timeout) {
   if (place_of(shard, use) >= joinable_.size()) joinable_.resize(place_of(shard, use) + 1);
-  Party*& party = joinable_[place_of(shard, use)];
-  const bool is_timed = timeout > 0ns && budget_.is_slowing();
-  const Time now = is_timed ? env_.now() : Time{};
-  const bool suits = party != nullptr && party->timeout == timeout &&
-                     (!is_timed || (party->submitted != Time::max() && now <= party->submitted));
-  if (suits) return *party;
-  party = &own_party(shard, use);
-  party->timeout = timeout;
-  if (is_timed) {
-    party->submitted = now + kTogether;
-    note_request(now, party->submitted + timeout);
-  }
-  return *party;
+  Party& party = own_party(shard, use);
+  party.timeout = timeout;
+  joinable_[place_of(shard, use)] = &party;
+  return party;
 }
 
 void Engine::close_ranks() {
@@ -95,12 +85,6 @@ void Engine::warm_up() {
   });
 }
 
-void Engine::note_request(Time submitted, Time deadline) {
-  note_deadline(deadline);
-  // A request keeps at least half of its time for itself.
-  hold_limit_ = std::min(hold_limit_, submitted + ((deadline - submitted) / 2));
-}
-
 void Engine::note_deadline(Time deadline) {
   next_deadline_ = std::min(next_deadline_, deadline);
   if (deadline < watch_at_ && watch_timer_.armed()) watch_timer_.at(watch_at_ = deadline);
@@ -109,14 +93,15 @@ void Engine::note_deadline(Time deadline) {
 // A row's second round goes to every server with data, and its others only to the home or the standbys. So
 // rows start on every other step, and those wide rounds coincide.
 void Engine::start_in_phase() {
-  if (const Time held_until = std::min(budget_.not_before(), hold_limit_);
-      budget_.is_slowing() && env_.now() < held_until) {
-    TESSERA_PROBE("batch held back");
-    return hold_timer_.at(held_until);
-  }
   SendScheduler& sender = cluster_.peers().sender();
   if (live_rows_ > fresh_.size()) sender.expect_more();
-  if (cluster_.batching() && sender.step() == started_at_step_ + 1)
+  // A get's timeout counts from its start, so one with little time does not wait for a long step.
+  const auto is_urgent = [&](const Party& party) {
+    return party.timeout > 0ns && party.timeout < kStepsOfAPatientGet * sender.lockstep &&
+           !TESSERA_MUTANT(urgent_get_waits);
+  };
+  if (cluster_.batching() && sender.step() == started_at_step_ + 1 &&
+      std::ranges::none_of(fresh_parties_, is_urgent))
     return sender.after_next_step(start_timer_);
   start_fresh();
 }
@@ -126,17 +111,15 @@ void Engine::start_fresh() {
   gets_.close_batch();
   const Moment begin = cluster_.moment();
   cluster_.call_every_roll(begin.time);
-  hold_timer_.cancel();
-  hold_limit_ = Time::max();
   const size_t count = fresh_.size();
-  budget_.note_batch(begin.time, std::exchange(fresh_operations_, 0));
+  budget_.note_batch(begin.time);
   lone_starts_ = cluster_.batching() ? 0 : std::min(lone_starts_ + 1, kLoneStartsInARow);
 
   take_each(fresh_parties_, [&](Party& party) {
     if (const size_t place = place_of(party.shard_number, party.use); place < joinable_.size())
       joinable_[place] = nullptr;
     party.job.begin = begin;
-    party.submitted = std::min(party.submitted, begin.time);
+    party.submitted = begin.time;
     if (party.timeout > 0ns) note_deadline(party.submitted + party.timeout);
     party.find_route();
   });
@@ -242,8 +225,8 @@ void Engine::watch() {
   wake_fetches();
   cluster_.look_if_stalled();
   cluster_.call_every_roll(now);
-  const Duration interval = budget_.is_resting() ? 8 * kWatchInterval : kWatchInterval;
-  if (live_rows_ > 0) watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + interval));
+  if (live_rows_ > 0)
+    watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
 }
 
 void Engine::expire_rows(Time now) {

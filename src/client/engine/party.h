@@ -17,6 +17,7 @@ struct Party : ListHook, Pooled {
       : engine(its_engine),
         cluster(its_cluster),
         shard_number(its_shard),
+        first_shard(its_shard),
         chosen_at(cluster.owners().changes()),
         use(its_use) {}
 
@@ -38,7 +39,8 @@ struct Party : ListHook, Pooled {
   uint64_t passed_message = 0;  // The last in which the home showed the route's epoch.
   uint32_t rows = 0;
   ShardId shard_number;
-  uint32_t chosen_at;  // The Owners::changes() at which that shard had its rows' keys.
+  ShardId first_shard;  // Under which the budget counts its rows. A split may give them another.
+  uint32_t chosen_at;   // The Owners::changes() at which that shard had its rows' keys.
   Use use;
   bool had_doubts = false;  // These two are of the view, as of when the route was taken.
   bool was_refilled = false;

@@ -62,6 +62,7 @@ void Admission::remove(const Submission& write) {
     return;
   }
   --writes_;
+  ++ended_;
   bytes_ -= bytes;
   unsized_ -= is_unsized(write) ? 1 : 0;
   if (bytes > least_bytes()) large_.erase(std::ranges::lower_bound(large_, bytes));

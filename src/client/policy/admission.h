@@ -4,6 +4,7 @@
 #pragma once
 
 #include "client/job.h"
+#include "client/policy/allowance.h"
 
 namespace tessera {
 
@@ -16,6 +17,7 @@ class Admission {
   // keep a large one out for ever.
   bool full(Time now, bool log_overloaded) const;
   uint64_t writes() const { return writes_; }
+  Holding holding() const { return {writes_, ended_}; }
   void add(Submission& write);
   // An insert that waits for the index is no load on the log, and should get no other write refused. But it
   // must end in time too, so such inserts have an allowance of their own.
@@ -32,6 +34,7 @@ class Admission {
 
   uint64_t burst_bytes_;
   uint64_t writes_ = 0;
+  uint64_t ended_ = 0;
   uint64_t bytes_ = 0;
   uint64_t bytes_set_aside_ = 0;
   uint64_t unsized_ = 0;         // Writes whose value is not known yet. Each counts as a usual frame.

@@ -74,7 +74,7 @@ class Shard final : SegmentReader::Members {
 
   // Null if the member is down, and while this client reads around the member, because it lags.
   Link* if_up(uint32_t member) override;
-  // Reads around that server too, until the next call. It may be null. See Backlogs.
+  // Reads around that server too, until the next call. It may be null. See LateServers.
   void spare(const Peer* server) { spared_ = server; }
   // Each is a member's id and its server.
   const auto& members_up() const { return up_; }

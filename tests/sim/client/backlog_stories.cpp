@@ -174,6 +174,36 @@ void a_server_that_stalls_gets_no_request_refused(Stage& stage) {
   }
 }
 
+void a_failover_gets_no_request_refused(Stage& stage) {
+  Game game(stage);
+  stage.home().machine.pause();
+  game.play(30, 40);
+  game.finish();
+  expect(game.on_slow.percentile(99) > 200ms, "the story paused the shard");
+  expect(game.on_slow.refused + game.elsewhere.refused == 0, "requests wait for the heir");
+}
+
+void every_server_is_offered_twice_what_it_can_take(Stage& stage) {
+  Game game(stage);
+  const auto flow = game.measure_link(15);
+  for (ServerProcess& server : stage.servers)
+    server.machine.link_bytes_per_ms = std::max(flow.sent, flow.received) / 2;
+  game.play(30, 15);
+  game.play(40, 15);
+  game.finish();
+  const size_t done = game.elsewhere.waits.size(), refused = game.elsewhere.refused;
+  expect(refused > 0 && refused < 2 * done,
+         fmt::format("{} requests were done, and {} refused", done, refused));
+  expect(game.elsewhere.percentile(90) < 1s,
+         fmt::format("requests took {} ms", game.elsewhere.percentile(90) / 1ms));
+
+  for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 0;
+  game.play(30, 15);
+  game.play(10, 15);
+  game.finish();
+  expect(game.on_slow.refused + game.elsewhere.refused == 0, "all is normal within 2 s");
+}
+
 }  // namespace
 
 std::vector<Story> backlog_stories() {
@@ -206,6 +236,14 @@ std::vector<Story> backlog_stories() {
        {"queues_grow_freely"}},
       {"OneServerCannotSendAllItsBlocks", one_server_cannot_send_all_its_blocks, cast, {}},
       {"AServerThatStallsGetsNoRequestRefused", a_server_that_stalls_gets_no_request_refused, cast, {}},
+      {"AFailoverGetsNoRequestRefused",
+       a_failover_gets_no_request_refused,
+       with_no_resize,
+       {"pause_is_load"}},
+      {"EveryServerIsOfferedTwiceWhatItCanTake",
+       every_server_is_offered_twice_what_it_can_take,
+       with_no_resize,
+       {"queues_grow_freely"}},
   };
 }
 

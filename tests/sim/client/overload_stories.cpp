@@ -296,53 +296,34 @@ void a_slow_writer_fills_half_of_an_unfolded_log(Stage& stage) {
   stage.world.run_for(20s);
 }
 
-// Runs a game's ticks of a few gets each. However late the home is, none of them may be refused.
-int count_ticks_held(Stage& stage, ClientProcess& client, int ticks) {
-  bool held = false;
-  const ProbeWatch watch([&](std::string_view name) { held = held || name == "batch held back"; });
-  int count = 0;
+// Runs a game's ticks of gets, each of a new key. None of them may be refused.
+void play_calm_ticks(Stage& stage, ClientProcess& client, int ticks, int gets_each, Duration tick = 50ms) {
   std::vector<Stage::Pending> gets;
-  for (int tick = 0; tick < ticks; ++tick) {
-    // The keys are new, or a tick would merely join the gets that are being held, and not be counted.
-    for (int i = 0; i < 12; ++i)
+  for (; ticks > 0; --ticks) {
+    for (int i = 0; i < gets_each; ++i)
       gets.push_back(stage.start(client, {.key = fmt::format("k{}", gets.size())}));
-    expect(client.told_to_wait() == 0, "a light load is never refused");
-    stage.world.run_for(50ms);
-    count += std::exchange(held, false) ? 1 : 0;
+    expect(client.told_to_wait() == 0, "a calm load is never refused");
+    stage.world.run_for(tick);
   }
   for (const Stage::Pending& get : gets)
     expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
-  return count;
 }
 
-// Replies begin to take 20 ms longer than they did, which is how a home with a long queue looks to its
-// clients.
-void an_overloaded_home_is_given_a_rest(Stage& stage) {
+// Replies begin to take longer than they did, which is how a home with a long queue looks to its clients.
+void a_late_home_gets_fewer_and_larger_messages(Stage& stage) {
   ClientProcess& client = stage.client("score");
-  stage.home().machine.pause();
-  stage.world.after(200ms, [&] { stage.home().machine.resume(); });
-  expect(count_ticks_held(stage, client, 20) == 0, "one stall holds nothing back");
-  const Duration usual = std::exchange(stage.network.weather.latency, 7ms);
-  expect(count_ticks_held(stage, client, 60) > 10, "ticks are held back while the home stays late");
-  stage.network.weather.latency = usual;
-  count_ticks_held(stage, client, 40);
-  expect(count_ticks_held(stage, client, 20) == 0, "nothing is held back once the home has recovered");
-}
-
-void a_slowed_client_takes_no_burst_of_writes(Stage& stage) {
-  ClientProcess& client = stage.open_client({.burst_bytes = 16 * kKiB});
-  const auto count_refused = [&] {
-    std::vector<Stage::Pending> puts;
-    while (puts.size() < 20)
-      puts.push_back(stage.start(client, putting(fmt::format("save{}", puts.size()), std::string(100, 'v'))));
-    const size_t refused = client.told_to_wait();
-    for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
-    return refused;
+  const auto count_messages = [&] {
+    play_calm_ticks(stage, client, 400, 12, 5ms);
+    const uint64_t before = client.stats().messages;
+    play_calm_ticks(stage, client, 200, 12, 5ms);
+    return client.stats().messages - before;
   };
-  expect(count_refused() == 0, "a burst is accepted while the home is prompt");
-  stage.network.weather.latency = 28ms;
-  expect(count_ticks_held(stage, client, 60) > 10, "the story slowed the client");
-  expect(count_refused() > 0, "it is not while the keeper has to queue too");
+  const uint64_t prompt = count_messages();
+  const Duration usual = std::exchange(stage.network.weather.latency, 7ms);
+  const uint64_t late = count_messages();
+  expect(late < prompt / 2, fmt::format("a late home got {} messages, and a prompt one {}", late, prompt));
+  stage.network.weather.latency = usual;
+  expect(count_messages() > prompt * 9 / 10, "no tick waits for another once the home has recovered");
 }
 
 // One part of a message in thirty is late by as much as a retransmission takes, and the rest are prompt.
@@ -350,8 +331,20 @@ void lost_packets_are_not_taken_for_overload(Stage& stage) {
   ClientProcess& client = stage.client("score");
   stage.network.weather.lag_odds = 30;
   stage.network.weather.lag = 200ms;
-  const int held = count_ticks_held(stage, client, 2000);
-  expect(held <= 30, fmt::format("hardly any tick is held back, and {} were", held));
+  play_calm_ticks(stage, client, 2000, 12);
+}
+
+// Each of these loads holds far more than it finishes in the wanted time, and no limit would shorten its
+// waits.
+void a_far_client_is_not_taken_for_overloaded(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  stage.network.weather.latency = 60ms;
+  play_calm_ticks(stage, stage.client(), 16, 150);
+}
+
+void a_slow_poller_is_not_taken_for_overloaded(Stage& stage) {
+  play_calm_ticks(stage, stage.open_client({}, 250ms), 10, 900, 250ms);
 }
 
 std::vector<Stage::Pending> start_gets(Stage& stage, ClientProcess& client, int count) {
@@ -365,28 +358,51 @@ void expect_absent(Stage& stage, const std::vector<Stage::Pending>& gets) {
     expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
 }
 
-void a_tick_that_comes_in_a_gap_keeps_its_deadline(Stage& stage) {
-  stage.must_reach("batch held back");
+void a_get_behind_a_long_step_keeps_its_deadline(Stage& stage) {
   ClientProcess& client = stage.client("score");
-  stage.network.weather.latency = 7ms;
-  for (int tick = 0; tick < 100; ++tick) {
-    const auto gets = start_gets(stage, client, 12);
-    expect(client.told_to_wait() == 0, "a light load is never refused");
-    expect_absent(stage, gets);
-  }
+  stage.network.weather.latency = 20ms;
+  play_calm_ticks(stage, client, 40, 12);
+  const auto gets = start_gets(stage, client, 12);
+  stage.world.run_for(1ms);
   const Duration start = stage.world.now();
   stage.finish(stage.start(client, {.key = "score", .timeout = 10ms}));
-  expect(stage.world.now() - start < 12ms, "a get that is held back ends by its deadline");
+  expect(stage.world.now() - start < 12ms, "a get that comes between steps ends by its deadline");
+  expect_absent(stage, gets);
 }
 
-void a_full_batch_is_not_held(Stage& stage) {
-  ClientProcess& client = stage.client("score");
-  stage.network.weather.latency = 14ms;
-  expect(count_ticks_held(stage, client, 30) > 5, "the story slowed the client");
-  bool held = false;
-  const ProbeWatch watch([&](std::string_view name) { held = held || name == "batch held back"; });
-  for (int batch = 0; batch < 2; ++batch) expect_absent(stage, start_gets(stage, client, 2100));
-  expect(!held, "to wait for more would only lengthen the queue");
+void a_first_batch_is_accepted_whole(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  ClientProcess& client = stage.client();
+  stage.home().machine.link_bytes_per_ms = 1000;
+  const auto gets = start_gets(stage, client, 5000);
+  expect(client.told_to_wait() == 0, "nothing has shown an overload yet");
+  expect_absent(stage, gets);
+  stage.home().machine.link_bytes_per_ms = 0;
+}
+
+void a_paused_shard_leaves_room_for_the_others(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  ClientProcess& client = stage.open_client({.max_in_flight = 400});
+  Machine& home = stage.home().machine;
+  home.pause();
+  const Geometry& geometry = stage.view().geometry();
+  std::array<int, 2> refused{};
+  for (int number = 0; number < 1600; ++number) {
+    const std::string key = fmt::format("k{}", number);
+    const bool is_accepted = client.offer_raw(
+        {.size = sizeof(tessera_request), .op = TESSERA_GET, .key = {key.data(), key.size()}},
+        [&](const tessera_result& result) {
+          if (result.status != TESSERA_ABSENT) stage.world.fail("an accepted get failed");
+        });
+    refused.at(KeyHash(key, geometry.hash_seed).shard(geometry.shards)) += is_accepted ? 0 : 1;
+    if (number % 40 == 39) stage.world.run_for(50ms);
+  }
+  home.resume();
+  stage.await("the gets have ended", [&] { return client.in_flight() == 0; });
+  expect(refused[0] > 0, "the story offered the shard more than the client may hold");
+  expect(refused[1] == 0, fmt::format("{} gets of the other shard were refused", refused[1]));
 }
 
 // Whenever it runs again, the replies are there already, so the home never seems late.
@@ -502,11 +518,25 @@ std::vector<Story> overload_stories() {
        cast,
        {"a_step_for_each_table"}},
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
-      {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
-      {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},
+      {"ALateHomeGetsFewerAndLargerMessages", a_late_home_gets_fewer_and_larger_messages, {}, {}},
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
-      {"ATickThatComesInAGapKeepsItsDeadline", a_tick_that_comes_in_a_gap_keeps_its_deadline, {}, {}},
-      {"AFullBatchIsNotHeld", a_full_batch_is_not_held, {}, {}},
+      {"AFarClientIsNotTakenForOverloaded",
+       a_far_client_is_not_taken_for_overloaded,
+       {},
+       {"distance_is_load"}},
+      {"ASlowPollerIsNotTakenForOverloaded",
+       a_slow_poller_is_not_taken_for_overloaded,
+       {},
+       {"distance_is_load"}},
+      {"AGetBehindALongStepKeepsItsDeadline",
+       a_get_behind_a_long_step_keeps_its_deadline,
+       {},
+       {"urgent_get_waits"}},
+      {"AFirstBatchIsAcceptedWhole", a_first_batch_is_accepted_whole, {}, {}},
+      {"APausedShardLeavesRoomForTheOthers",
+       a_paused_shard_leaves_room_for_the_others,
+       {.servers = 10, .groups = 2, .shards = 2},
+       {"paused_shard_takes_all"}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
       {"AStalledClientIsNotFlooded", a_stalled_client_is_not_flooded, {}, {}},
       {"ACrowdSendsItsFirstBatchesAtOnce",

@@ -1,0 +1,83 @@
+#include "client/policy/allowance.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tessera {
+namespace {
+
+// A client that lacks a processor may have a turn only every few seconds.
+constexpr Duration kLimitLasts = 5s;
+// In multiples of the wanted time. Up to the first, larger batches may still catch up with the load.
+constexpr int kBehind = 3;
+// A connection on a full link can stand still for seconds, which only other shards can tell from a pause.
+constexpr int kStuck = 10;
+
+}  // namespace
+
+// It lasts for as long as it refuses, or all that a caller has queued behind it would come at once.
+bool Allowance::has_lapsed(Time now) const { return now >= std::max(behind_at_, refused_at_) + kLimitLasts; }
+
+bool Allowance::admits(Time now, uint64_t held) {
+  if (!refuses(now, held)) return true;
+  refused_at_ = now;
+  return false;
+}
+
+bool Allowance::look(Time now, Holding holding, const Terms& terms) {
+  const bool has_moved = std::exchange(ended_, holding.ended) != holding.ended;
+  if (has_moved || due_ == 0) moved_at_ = now;
+  if (due_ > 0) {
+    const Duration took = now - began_;
+    const bool is_no_pause =
+        terms.has_queue || (terms.others_are_overloaded && took >= kStuck * terms.wanted);
+    // Under a load of five times the capacity, each whole lap would take five times as long as the last.
+    const bool is_outgrown = took >= terms.wanted && holding.held > due_ + (due_ / 2);
+    if (ended_ - ended_before_ < due_ && !(is_outgrown && (has_moved || is_no_pause))) return has_moved;
+    if (!std::exchange(is_excused_, false)) judge_lap(now, holding.held, terms, is_no_pause);
+  }
+  began_ = now;
+  due_ = holding.held;
+  ended_before_ = ended_;
+  return has_moved;
+}
+
+void Allowance::judge_lap(Time now, uint64_t held, const Terms& terms, bool is_no_pause) {
+  const Duration took = now - began_;
+  if (2 * took < terms.wanted) return note_quick_lap(now, kNoLimit, terms.wanted);
+  const uint64_t in_time = (ended_ - ended_before_) * terms.wanted / took;
+  if (took < terms.wanted) return note_quick_lap(now, terms.spare + in_time, terms.wanted);
+
+  if (has_lapsed(now)) {
+    limit_ = kNoLimit;
+    laps_behind_ = std::min(laps_behind_, kLapsOfOverload - 1);
+  }
+  if (std::max(due_, held) > terms.spare + (kBehind * in_time)) {
+    behind_at_ = now;
+    laps_behind_ = is_no_pause ? kLapsOfOverload : std::min(laps_behind_ + 1, kLapsOfOverload);
+  } else if (!is_overloaded()) {
+    laps_behind_ = 0;
+  }
+  if (is_overloaded()) limit_ = terms.spare + in_time;
+}
+
+void Allowance::note_quick_lap(Time now, uint64_t fitting, Duration wanted) {
+  if (now >= refused_at_ + kLimitLasts) limit_ = kNoLimit;
+  if (!is_wary() || !is_overloaded()) laps_behind_ = 0;
+  // A client that shares a processor is quick for a moment whenever its turn comes, so it gets one step.
+  if (!is_wary() || fitting <= limit_ || now < widened_at_ + wanted) return;
+  limit_ = std::min(fitting, 2 * limit_);
+  widened_at_ = now;
+}
+
+void Allowance::freeze(Time now, uint64_t at_least) {
+  if (!is_wary() || has_lapsed(now)) limit_ = std::max(due_, at_least);
+  behind_at_ = now;
+}
+
+void Allowance::excuse() {
+  if (!is_overloaded()) laps_behind_ = 0;
+  is_excused_ = due_ > 0;
+}
+
+}  // namespace tessera
