@@ -247,7 +247,7 @@ void add_measure(CLI::App& app) {
 
   const auto [peak, p] =
       add_scenario(measure, "peak", "The highest rate that a group holds, as clients are added",
-                   {{.clients = 256, .warmup_seconds = 5, .seconds = 30},
+                   {{.clients = 128, .warmup_seconds = 5, .seconds = 30},
                     {.servers = 10, .code = "8+1", .memory_bytes = 4 * kGiB}},
                    [](Measurement& m) { measure_peak(m, m.client_counts); });
   add_number(peak, "--steps", p.client_counts, 1, Ledger::kMaxClients,

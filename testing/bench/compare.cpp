@@ -16,11 +16,18 @@ constexpr int64_t kValueCacheBytes = 16 * kMiB;
 constexpr double kLaterWarmupSeconds = 8;
 constexpr double kLongestLatencyCaseSeconds = 5;
 
+// The clusters that a case runs on.
+enum class Size : uint8_t {
+  kUsual,  // Tessera's plan, and four primaries.
+  kGroup,  // One of the fleet's groups: ten servers at 8+1, and eight primaries.
+};
+
 struct Case {
   std::string name;
   std::string peer;  // The case whose Valkey run it is set against.
   Job job;
   ClientOptions client;
+  Size size = Size::kUsual;
 };
 
 std::vector<Case> make_cases(const Job& main_job) {
@@ -36,6 +43,8 @@ std::vector<Case> make_cases(const Job& main_job) {
   add("poisson", main_job).job.shape = Shape::kPoisson;
   add("uniform", main_job).job.zipf = 0;
   add("half-writes", main_job).job.reads = 0.5;
+  add("fleet-tick", main_job).job.rate = main_job.clients * kFleetRateOfAClient;
+  cases.back().size = Size::kGroup;
   for (const auto& [name, shape] : {std::pair("window", Shape::kClosed), {"batch", Shape::kBatch}}) {
     for (const uint32_t in_flight : {64U, 512U}) {
       Job& job = add(fmt::format("{}-{}", name, in_flight), main_job).job;
@@ -79,13 +88,19 @@ class Session {
                     "max ms", "msg/op", "rt/op", "errors", "resident"));
   }
 
-  void run_tessera() {
-    const TesseraCluster cluster(comparison_.plan, comparison_.job.live_bytes());
+  bool needs(Size size) const { return std::ranges::count(cases_, size, &Case::size) > 0; }
+
+  void run_tessera(Size size) {
+    ClusterPlan plan = comparison_.plan;
+    if (size == Size::kGroup) std::tie(plan.servers, plan.code) = std::pair(10U, "8+1");
+    const TesseraCluster cluster(plan, comparison_.job.live_bytes());
     load(cluster.driver());
+    bool is_first = true;
     for (Case& one : cases_) {
+      if (one.size != size) continue;
       if (one.job.reads == 1 && written_) cluster.status_at_rest();
       one.client.config_path = cluster.client_options().config_path;
-      Run run(next_job(one, &one == cases_.data()), tessera_driver(one.client), cluster.roles());
+      Run run(next_job(one, std::exchange(is_first, false)), tessera_driver(one.client), cluster.roles());
       const Json before = cluster.status();
       run.finish_timed_part();
       const Json after = cluster.status();
@@ -107,12 +122,12 @@ class Session {
     }
   }
 
-  void run_valkey(const ValkeyProgram& program) {
+  void run_valkey(const ValkeyProgram& program, Size size) {
     peer_name_ = program.name + " WAIT";
-    const ValkeyCluster cluster(program);
+    const ValkeyCluster cluster(program, size == Size::kGroup ? 8 : 4);
     load(cluster.driver(true));
     for (const Case& one : all_cases_) {
-      if (std::ranges::count(cases_, one.name, &Case::peer) == 0) continue;
+      if (one.size != size || std::ranges::count(cases_, one.name, &Case::peer) == 0) continue;
       for (const bool durable : {true, false}) {
         if (!durable && one.name != "main") continue;
         const Result result = Run(next_job(one, false), cluster.driver(durable), cluster.roles()).finish();
@@ -236,8 +251,11 @@ void compare(const Comparison& comparison) {
   const std::optional<ValkeyProgram> valkey =
       comparison.only == "tessera" ? std::nullopt : std::optional(find_valkey(comparison.valkey_path));
   Session session(comparison);
-  if (comparison.only != "valkey") session.run_tessera();
-  if (valkey) session.run_valkey(*valkey);
+  for (const Size size : {Size::kUsual, Size::kGroup}) {
+    if (!session.needs(size)) continue;
+    if (comparison.only != "valkey") session.run_tessera(size);
+    if (valkey) session.run_valkey(*valkey, size);
+  }
   session.conclude();
 }
 

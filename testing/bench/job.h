@@ -9,6 +9,8 @@
 namespace tessera::bench {
 
 constexpr Nanos kTick = 50 * kMillisecond;
+// Of one game server of the fleet, whose ticks have 972 operations.
+constexpr double kFleetRateOfAClient = 19'440;
 
 enum class Shape : uint8_t {
   kTick,     // Each client issues its share of the rate as one batch, 20 times a second.

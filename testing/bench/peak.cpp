@@ -1,4 +1,4 @@
-// The peak: the highest rate of the main job's ticks that a cluster holds, as clients are added.
+// The peak: the highest rate of the fleet's ticks that a cluster holds, as clients are added.
 #include <fmt/format.h>
 
 #include "bench/scenario.h"
@@ -6,20 +6,18 @@
 namespace tessera::bench {
 namespace {
 
-// The main job's 64 clients make 310,000 operations a second.
-constexpr double kRateOfAClient = 310'000.0 / 64;
-constexpr double kMostGetP99Us = 5000;
-constexpr double kMostWriteP99Us = 10'000;
+constexpr double kMostGetP99Us = 10'000;
+constexpr double kMostWriteP99Us = 20'000;
 
 bool holds(const Scenario& scenario, const TesseraCluster& cluster, uint32_t clients) {
   Job job = scenario.job;
   job.load = false;
   job.clients = clients;
-  job.rate = clients * kRateOfAClient;
+  job.rate = clients * kFleetRateOfAClient;
   const Json before = cluster.status();
   const Result result = Run(job, cluster.driver(), cluster.roles()).finish();
   const Json after = cluster.status();
-  const bool held = result.tally.failed + result.tally.unknown == 0 &&
+  const bool held = result.tally.failed + result.tally.unknown + result.tally.busy == 0 &&
                     result.latency.gets.p99_us <= kMostGetP99Us &&
                     result.latency.writes.p99_us <= kMostWriteP99Us;
 
@@ -62,7 +60,7 @@ void measure_peak(const Scenario& scenario, const std::vector<uint32_t>& steps) 
        clients = held == 0 ? missed / 2 : std::min(2 * held, (held + missed) / 2)) {
     attempt(clients);
   }
-  print_figures("peak", {{"clients", held}, {"ops_per_second", held * kRateOfAClient}}, scenario.json);
+  print_figures("peak", {{"clients", held}, {"ops_per_second", held * kFleetRateOfAClient}}, scenario.json);
 }
 
 }  // namespace tessera::bench

@@ -12,7 +12,6 @@
 namespace tessera::bench {
 namespace {
 
-constexpr uint32_t kPrimaries = 4;
 constexpr Nanos kPatience = 60 * kSecond;
 
 struct Node {
@@ -44,10 +43,10 @@ struct Node {
   }
 };
 
-std::vector<Node> pick_ports() {
+std::vector<Node> pick_ports(uint32_t primaries) {
   std::vector<Descriptor> held;  // Until all are picked, so that none is picked twice.
   const auto pick = [&] { return port_of(held.emplace_back(listen_on_free_port())); };
-  std::vector<Node> nodes(size_t{2} * kPrimaries);
+  std::vector<Node> nodes(size_t{2} * primaries);
   for (Node& node : nodes) node = {pick(), pick()};
   return nodes;
 }
@@ -72,8 +71,8 @@ ValkeyProgram find_valkey(const std::string& hint) {
                 kExitUsage);
 }
 
-ValkeyCluster::ValkeyCluster(const ValkeyProgram& program) {
-  const std::vector<Node> nodes = pick_ports();
+ValkeyCluster::ValkeyCluster(const ValkeyProgram& program, uint32_t primaries) {
+  const std::vector<Node> nodes = pick_ports(primaries);
   for (const Node& node : nodes) {
     const std::filesystem::path folder = directory_.path() / std::to_string(node.port);
     std::filesystem::create_directory(folder);
@@ -88,10 +87,10 @@ ValkeyCluster::ValkeyCluster(const ValkeyProgram& program) {
              [&] { return servers_.check() && node.says(words, part); });
   };
   for (const Node& node : nodes) await(node, {"PING"}, "PONG");
-  for (uint32_t i = 0; i < kPrimaries; ++i) {
-    constexpr uint32_t kShare = kValkeySlots / kPrimaries;
+  for (uint32_t i = 0; i < primaries; ++i) {
+    const uint32_t share = kValkeySlots / primaries;
     nodes[i].ask(
-        {"CLUSTER", "ADDSLOTSRANGE", std::to_string(i * kShare), std::to_string(((i + 1) * kShare) - 1)});
+        {"CLUSTER", "ADDSLOTSRANGE", std::to_string(i * share), std::to_string(((i + 1) * share) - 1)});
     nodes[i].ask({"CLUSTER", "SET-CONFIG-EPOCH", std::to_string(i + 1)});
     primary_ports_.push_back(nodes[i].port);
   }
@@ -101,10 +100,10 @@ ValkeyCluster::ValkeyCluster(const ValkeyProgram& program) {
       node.ask({"CLUSTER", "MEET", "127.0.0.1", std::to_string(other.port), std::to_string(other.bus_port)});
     }
   }
-  for (uint32_t i = 0; i < kPrimaries; ++i) {
-    await(nodes[kPrimaries + i], {"CLUSTER", "REPLICATE", nodes[i].ask({"CLUSTER", "MYID"})}, "OK");
+  for (uint32_t i = 0; i < primaries; ++i) {
+    await(nodes[primaries + i], {"CLUSTER", "REPLICATE", nodes[i].ask({"CLUSTER", "MYID"})}, "OK");
   }
-  for (uint32_t i = 0; i < kPrimaries; ++i) await(nodes[i], {"INFO", "replication"}, "state=online");
+  for (uint32_t i = 0; i < primaries; ++i) await(nodes[i], {"INFO", "replication"}, "state=online");
   for (const Node& node : nodes) await(node, {"CLUSTER", "INFO"}, "cluster_state:ok");
 }
 

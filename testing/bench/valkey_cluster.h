@@ -1,4 +1,4 @@
-// A local Valkey cluster of four primaries and four replicas, without persistence, for as long as it lives.
+// A local Valkey cluster with one replica for each primary, without persistence, for as long as it lives.
 #pragma once
 
 #include <string>
@@ -19,7 +19,7 @@ ValkeyProgram find_valkey(const std::string& hint);
 
 class ValkeyCluster {
  public:
-  explicit ValkeyCluster(const ValkeyProgram& program);
+  ValkeyCluster(const ValkeyProgram& program, uint32_t primaries);
 
   Connect driver(bool durable) const;
   Roles roles() const { return {{"servers", servers_.running()}}; }

@@ -90,6 +90,14 @@ TEST(Compare, CountsEveryProcessOfBothStores) {
   EXPECT_GT(table.at("summary").at("main").at("over_valkey"), 0);
 }
 
+TEST(Compare, RunsTheFleetsTickOnBothStores) {
+  const json table = figures_of(
+      support::run(Arguments{support::program("tessera"), "compare", "--json", "--cases", "fleet-tick",
+                             "--keys", "2000", "--clients", "1", "--warmup", "0", "--seconds", "0.5"}));
+  ASSERT_EQ(table.at("rows").size(), 2);
+  for (const json& row : table.at("rows")) EXPECT_EQ(row.at("ops"), 10 * 972);
+}
+
 TEST(Measure, RunsEachScenario) {
   const Arguments load{"--clients", "3", "--rate", "3000", "--warmup", "0"};
   for (const auto& [scenario, figure] : std::vector<std::pair<Arguments, std::string>>{
