@@ -74,6 +74,11 @@ TEST_F(OneShard, NeedsNoSecondLapBehindAQueueThatStands) {
   EXPECT_GT(run(100ms, 70, 0), 0U);
 }
 
+TEST_F(OneShard, RefusesNothingForRequestsThatAreStuckWhileRepliesArePrompt) {
+  terms_.replies_are_late = false;
+  EXPECT_EQ(run(5s, 100, 80), 0U);
+}
+
 TEST_F(OneShard, DoublesItsLimitOnceInAQuickMomentAndLosesItWithinASecond) {
   run(3s, 200, 10);
   const uint64_t before = limit();

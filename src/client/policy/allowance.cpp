@@ -33,7 +33,9 @@ bool Allowance::look(Time now, Holding holding, const Terms& terms) {
         terms.has_queue || (terms.others_are_overloaded && took >= kStuck * terms.wanted);
     // Under a load of five times the capacity, each whole lap would take five times as long as the last.
     const bool is_outgrown = took >= terms.wanted && holding.held > due_ + (due_ / 2);
-    if (ended_ - ended_before_ < due_ && !(is_outgrown && (has_moved || is_no_pause))) return has_moved;
+    const bool ends_early =
+        terms.replies_are_late ? is_outgrown && (has_moved || is_no_pause) : took >= terms.wanted;
+    if (ended_ - ended_before_ < due_ && !ends_early) return has_moved;
     if (!std::exchange(is_excused_, false)) judge_lap(now, holding.held, terms, is_no_pause);
   }
   began_ = now;
@@ -44,7 +46,7 @@ bool Allowance::look(Time now, Holding holding, const Terms& terms) {
 
 void Allowance::judge_lap(Time now, uint64_t held, const Terms& terms, bool is_no_pause) {
   const Duration took = now - began_;
-  if (2 * took < terms.wanted) return note_quick_lap(now, kNoLimit, terms.wanted);
+  if (2 * took < terms.wanted || !terms.replies_are_late) return note_quick_lap(now, kNoLimit, terms.wanted);
   const uint64_t in_time = (ended_ - ended_before_) * terms.wanted / took;
   if (took < terms.wanted) return note_quick_lap(now, terms.spare + in_time, terms.wanted);
 

@@ -21,18 +21,23 @@ class Allowance {
   struct Terms {
     Duration wanted;  // How long a request should wait.
     uint64_t spare;   // So many may be held beyond that.
+    // Without that, requests wait for something that no limit would hurry, such as a lost key or a rival.
+    bool replies_are_late = true;
     // Signs that a slow lap is no pause, so that no second one is needed.
     bool has_queue = false;  // At a server that the requests need, and that goes on answering.
     bool others_are_overloaded = false;
   };
 
-  // Whether it may refuse anything. This is cheaper to ask than the next two.
+  // Whether it may refuse anything. This is cheaper to ask than the next three.
   bool is_wary() const { return limit_ != kNoLimit; }
-  bool refuses(Time now, uint64_t held) const { return held >= limit_ && !has_lapsed(now); }
+  bool has_limit(Time now) const { return is_wary() && !has_lapsed(now); }
+  bool refuses(Time now, uint64_t held) const { return held >= limit_ && has_limit(now); }
   // The opposite, for a request that has really come.
   bool admits(Time now, uint64_t held);
   // Whether it has ended nothing for so long, although it holds requests.
   bool has_stood_for(Duration time, Time now) const { return due_ > 0 && now - moved_at_ >= time; }
+  // Otherwise a limit comes only from freeze().
+  bool is_overloaded() const { return laps_behind_ == kLapsOfOverload; }
   // When it last found overload.
   Time overloaded_at() const { return is_overloaded() ? behind_at_ : Time::min(); }
   // Whether a look can change anything while nothing is held.
@@ -51,7 +56,6 @@ class Allowance {
   static constexpr int kLapsOfOverload = 2;
 
   bool has_lapsed(Time now) const;
-  bool is_overloaded() const { return laps_behind_ == kLapsOfOverload; }
   void judge_lap(Time now, uint64_t held, const Terms& terms, bool is_no_pause);
   void note_quick_lap(Time now, uint64_t fitting, Duration wanted);
 

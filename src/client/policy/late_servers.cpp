@@ -97,6 +97,11 @@ void LateServers::look(Time now) {
   }
 }
 
+bool LateServers::sees_queues() const {
+  return common_queue_ >= kNoticeableQueue ||
+         std::ranges::any_of(late_, [](const auto& each) { return each.second.stands; });
+}
+
 bool LateServers::has_long_queue(Shard& shard, Use use, Time now) const {
   if (late_.empty() || !shard.latest_route()) return false;
   const Duration longest = shard.log().recovers(now) ? kLongQueueAfterAPause : kLongQueue;

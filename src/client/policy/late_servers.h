@@ -17,6 +17,9 @@ namespace tessera {
 class Cluster;
 class Shard;
 
+// Shorter ones cannot add up to the time that a request may wait.
+constexpr Duration kNoticeableQueue = 8ms;
+
 class LateServers {
  public:
   explicit LateServers(Cluster& cluster) : cluster_(cluster) {}
@@ -25,6 +28,8 @@ class LateServers {
   bool is_calm() const { return late_.empty() && common_queue_ == 0ns; }
   // How many it found connected.
   size_t servers() const { return servers_; }
+  // Whether a queue stands at any server, or many homes have one.
+  bool sees_queues() const;
   // Whether one stands at the shard's home or, for writes, at a standby.
   bool has_long_queue(Shard& shard, Use use, Time now) const;
   // Call it often while requests run, after the replies that have arrived.

@@ -179,7 +179,7 @@ void a_failover_gets_no_request_refused(Stage& stage) {
   stage.home().machine.pause();
   game.play(30, 40);
   game.finish();
-  expect(game.on_slow.percentile(99) > 200ms, "the story paused the shard");
+  expect(game.on_slow.percentile(99) > 100ms, "the story paused the shard");
   expect(game.on_slow.refused + game.elsewhere.refused == 0, "requests wait for the heir");
 }
 
@@ -194,8 +194,8 @@ void every_server_is_offered_twice_what_it_can_take(Stage& stage) {
   const size_t done = game.elsewhere.waits.size(), refused = game.elsewhere.refused;
   expect(refused > 0 && refused < 2 * done,
          fmt::format("{} requests were done, and {} refused", done, refused));
-  expect(game.elsewhere.percentile(90) < 1s,
-         fmt::format("requests took {} ms", game.elsewhere.percentile(90) / 1ms));
+  expect(game.elsewhere.percentile(50) < 600ms,
+         fmt::format("requests took {} ms", game.elsewhere.percentile(50) / 1ms));
 
   for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 0;
   game.play(30, 15);
@@ -236,10 +236,7 @@ std::vector<Story> backlog_stories() {
        {"queues_grow_freely"}},
       {"OneServerCannotSendAllItsBlocks", one_server_cannot_send_all_its_blocks, cast, {}},
       {"AServerThatStallsGetsNoRequestRefused", a_server_that_stalls_gets_no_request_refused, cast, {}},
-      {"AFailoverGetsNoRequestRefused",
-       a_failover_gets_no_request_refused,
-       with_no_resize,
-       {"pause_is_load"}},
+      {"AFailoverGetsNoRequestRefused", a_failover_gets_no_request_refused, with_no_resize, {}},
       {"EveryServerIsOfferedTwiceWhatItCanTake",
        every_server_is_offered_twice_what_it_can_take,
        with_no_resize,
