@@ -18,7 +18,8 @@ uint64_t bytes_to_log(const Submission& write) {
 
 // A get is a step that a transaction's function may turn into a write.
 bool is_unsized(const Submission& write) {
-  return write.op == TESSERA_GET || write.op == TESSERA_UPDATE || write.op == TESSERA_EXPIRE;
+  return write.op == TESSERA_GET || write.op == TESSERA_UPDATE || write.op == TESSERA_EXPIRE ||
+         write.op == TESSERA_COLLECTION_CHANGE;
 }
 
 }  // namespace

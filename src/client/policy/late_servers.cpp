@@ -103,8 +103,9 @@ bool LateServers::sees_queues() const {
 }
 
 bool LateServers::has_long_queue(Shard& shard, Use use, Time now) const {
-  if (late_.empty() || !shard.latest_route()) return false;
+  if (is_calm() || !shard.latest_route()) return false;
   const Duration longest = shard.log().recovers(now) ? kLongQueueAfterAPause : kLongQueue;
+  if (common_queue_ > longest) return true;
   const std::span copies(shard.latest_route()->replicas);
   return std::ranges::any_of(use == Use::kRead ? copies.first(1) : copies, [&](const Replica& copy) {
     const auto found = late_.find(copy.peer);

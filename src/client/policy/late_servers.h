@@ -30,7 +30,7 @@ class LateServers {
   size_t servers() const { return servers_; }
   // Whether a queue stands at any server, or many homes have one.
   bool sees_queues() const;
-  // Whether one stands at the shard's home or, for writes, at a standby.
+  // Whether a long one stands at many homes, at the shard's own or, for writes, at its standby.
   bool has_long_queue(Shard& shard, Use use, Time now) const;
   // Call it often while requests run, after the replies that have arrived.
   void look(Time now);

@@ -5,8 +5,6 @@ A game ticks at 60 Hz. Each tick gets 200 keys and waits for them. Once a second
 waits for that. One tick stalls for 0.6 s while its gets are in flight. The control has no long tick.
 """
 
-import sys
-
 from lib.harness import CONTROL, Cluster, isolate, verdict
 
 GAME = r"""

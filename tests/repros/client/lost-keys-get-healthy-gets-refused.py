@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Beyond m losses, the keys that are left still work.
 
-docs/promises.md: "The affected keys give TESSERA_LOST ... Other keys work." Two servers that hold only blocks
-fall silent. A game then gets 100 keys in each tick, of which one in five is lost. The control asks for no lost key.
+docs/promises.md: "The affected keys give TESSERA_LOST ... Other keys work." Two servers that hold only
+blocks fall silent. A game then gets 100 keys in each tick, of which one in five is lost. The control asks for
+no lost key.
 """
 
 import signal
-import sys
 import time
 
-from lib.harness import CONTROL, Cluster, isolate, until, verdict
+from lib.harness import CONTROL, Cluster, isolate, verdict
 
 GAME = r"""
 #include <cstdio>
@@ -26,7 +26,8 @@ int main(int, char** argv) {
       const std::string key = "k" + std::to_string(n);
       if (argv[1][0] == 'f') {
         for (int i = 0; i < 10; ++i)
-          while (client.submit(tessera::Request::put("k" + std::to_string(n + i), std::string(1000, 'v')))) client.poll(1ms);
+          while (client.submit(tessera::Request::put("k" + std::to_string(n + i), std::string(1000, 'v'))))
+            client.poll(1ms);
         client.poll();
       } else {
         while (client.submit(tessera::Request::get(key).tag(n))) std::exit(3);
@@ -44,10 +45,12 @@ int main(int, char** argv) {
   for (int tick = 0; tick < 600; ++tick) {
     for (int n = 0; n < 100; ++n) {
       const bool lost = argv[1][0] == 'T' && n % 5 == 0;
-      const bool busy = client.submit(tessera::Request::get(keys[lost][rand() % keys[lost].size()])) != TESSERA_OK;
+      const bool busy =
+          client.submit(tessera::Request::get(keys[lost][rand() % keys[lost].size()])) != TESSERA_OK;
       asked += !lost, refused += !lost && busy;
     }
-    for (const auto end = steady_clock::now() + 16ms; steady_clock::now() < end;) client.poll(1ms), std::this_thread::sleep_for(1ms);
+    for (const auto end = steady_clock::now() + 16ms; steady_clock::now() < end;)
+      client.poll(1ms), std::this_thread::sleep_for(1ms);
   }
   std::printf("[%d, %d, %zu]\n", refused, asked, keys[1].size());
 }
