@@ -19,6 +19,8 @@ constexpr Duration kLongQueue = 100ms;
 constexpr Duration kLongQueueAfterAPause = 250ms;
 constexpr Duration kLongestDistance = 100ms;
 constexpr Duration kLeastQueue = 1ms;
+// Shorter ones cannot add up to the time that a request may wait.
+constexpr Duration kNoticeableQueue = 8ms;
 constexpr Duration kShortestStep = 5ms;
 constexpr Duration kLongestStep = 250ms;
 
@@ -105,7 +107,9 @@ bool LateServers::sees_queues() const {
 bool LateServers::has_long_queue(Shard& shard, Use use, Time now) const {
   if (is_calm() || !shard.latest_route()) return false;
   const Duration longest = shard.log().recovers(now) ? kLongQueueAfterAPause : kLongQueue;
-  if (common_queue_ > longest) return true;
+  // A reply that is still owed was not merely left unread by an owner that polls seldom.
+  const Link* const home = shard.latest_route()->home().peer->current();
+  if (common_queue_ > longest && home != nullptr && home->owed_for(now) > longest / 2) return true;
   const std::span copies(shard.latest_route()->replicas);
   return std::ranges::any_of(use == Use::kRead ? copies.first(1) : copies, [&](const Replica& copy) {
     const auto found = late_.find(copy.peer);

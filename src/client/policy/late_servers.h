@@ -17,9 +17,6 @@ namespace tessera {
 class Cluster;
 class Shard;
 
-// Shorter ones cannot add up to the time that a request may wait.
-constexpr Duration kNoticeableQueue = 8ms;
-
 class LateServers {
  public:
   explicit LateServers(Cluster& cluster) : cluster_(cluster) {}

@@ -84,6 +84,7 @@ class Get final : public Row {
     bool thorough = false;  // Every slot is checked for damage and loss, even when there is a candidate.
     uint32_t expiries_missed = 0;  // The key was written again before its expiry was final.
     uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
+    bool is_set_aside = false;     // The budget no longer counts it.
     uint64_t admitted_bytes = 0;
     uint64_t awaited_bytes = 0;  // It has been refused these, and has yet to get them.
     Findings findings;

@@ -49,8 +49,8 @@ int main(int, char** argv) {
           client.submit(tessera::Request::get(keys[lost][rand() % keys[lost].size()])) != TESSERA_OK;
       asked += !lost, refused += !lost && busy;
     }
-    for (const auto end = steady_clock::now() + 16ms; steady_clock::now() < end;)
-      client.poll(1ms), std::this_thread::sleep_for(1ms);
+    while (client.poll().size() >= 200) continue;
+    std::this_thread::sleep_for(16ms);
   }
   std::printf("[%d, %d, %zu]\n", refused, asked, keys[1].size());
 }
