@@ -109,6 +109,7 @@ class Get final : public Row {
   void after_record();
   void check_record();
   void fetch_record();
+  void set_aside();
   void after_fetch(Fetch fetch);
   void judge(const Record& record, const Buffer& bytes);
   void judge_kept_record() { judge(extras_->found.record, extras_->found.bytes); }
