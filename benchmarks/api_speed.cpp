@@ -58,6 +58,16 @@ void print_rows(const char* name, const std::function<void(const Batch&)>& run) 
   for (const Request& one : {Request::acquire_lease("speed:lease", "me", std::chrono::seconds(1)),
                              Request::add_to_counter("speed:sum"), Request::get_counter("speed:sum")})
     measure({one}, run);
+  for (const int members : {100, 10'000}) {
+    const std::string board = "speed:board:" + std::to_string(members);
+    tessera::CollectionCommand fill("zadd", board);
+    for (int member = 0; member < members; ++member) fill.add(member).add(member);
+    run({fill.request()});
+    std::printf("\n  zincrby, zrank %5d", members);
+    for (const auto& one :
+         {tessera::CollectionCommand("zincrby", board, 1, 7), tessera::CollectionCommand("zrank", board, 7)})
+      measure({one.request()}, run);
+  }
   std::printf("\n");
 }
 

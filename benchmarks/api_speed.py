@@ -8,14 +8,17 @@ from typing import Any
 import tessera
 
 
+async def finish(client: Any, started: Any) -> None:
+    if type(client) is tessera.AsyncClient:
+        await started
+    elif type(client) is tessera.PolledClient:
+        client.poll(None)[0].result()
+
+
 async def measure(client: Any, start: Callable[[], Any], batch: int = 1) -> None:
     began, cpu_start, operations = time.perf_counter(), time.process_time(), 0
     while time.perf_counter() - began < 1:
-        started = start()
-        if type(client) is tessera.AsyncClient:
-            await started
-        elif type(client) is tessera.PolledClient:
-            client.poll(None)[0].result()
+        await finish(client, start())
         operations += batch
     wall, cpu = time.perf_counter() - began, time.process_time() - cpu_start
     print(f" {wall * 1e6 / operations:8.1f} ({cpu * 1e6 / operations:6.1f})", end="")
@@ -39,6 +42,13 @@ async def print_rows(client: Any) -> None:
     await measure(client, lambda: client.acquire_lease("speed:lease", "me", 1))
     await measure(client, lambda: client.add_to_counter("speed:sum"))
     await measure(client, lambda: client.get_counter("speed:sum"))
+    for members in (100, 10_000):
+        board = f"speed:board:{members}"
+        words = [word for member in range(members) for word in (member, member)]
+        await finish(client, client.command("zadd", board, *words))
+        print(f"\n  zincrby, zrank {members:5}", end="")
+        await measure(client, lambda: client.command("zincrby", board, 1, 7))
+        await measure(client, lambda: client.command("zrank", board, 7))
     print()
     client.close()
 
