@@ -27,10 +27,12 @@ load() { valkey-benchmark -p "$1" -r "$size" --csv "${@:2}" 2>/dev/null; }
 compare() {
   printf '%-8s %-46s' "$size" "${*//__rand_int__/N}"
   for mode in ${MODES:-1:1 50:1 50:16}; do
+    # A run that ends by the clock leaves replies unread, and the gateway takes the next run for their resend.
     local -A rates=()
+    local requests=$((${mode%:*} == 1 ? 4000 : 20000 * (${mode#*:} == 1 ? 1 : 4)))
     for ((round = 0; round < ${ROUNDS:-2}; round++)); do
       for port in "$theirs" "$ours"; do
-        rates[$port]+=$(load "$port" -c "${mode%:*}" -P "${mode#*:}" --duration "${SECONDS_EACH:-1}" "$@" |
+        rates[$port]+=$(load "$port" -c "${mode%:*}" -P "${mode#*:}" -n "$requests" "$@" |
           awk -F'"' 'NR == 2 { printf " %.1f", $4 / 1000 }')
       done
     done

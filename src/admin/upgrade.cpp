@@ -24,9 +24,9 @@ Task<Verdict> look_once(Operator& admin, OldPrograms& found) {
   if (status.verdict.status != TESSERA_OK) co_return status.verdict;
   const ControlStatus control = co_await inspect_control(admin.coordinator(), status);
   if (Failure obstacle = control.obstacle()) co_return Verdict{TESSERA_UNAVAILABLE, *obstacle};
-  // A shard that lacks a copy could begin the pause, and might have no room to end it.
-  if (!status.whole || !status.serving)
-    co_return Verdict{TESSERA_UNAVAILABLE, "the cluster is not whole; see `tessera status`"};
+  // A shard that lacks a copy could begin the pause, and might have no room to end it. One may await a
+  // restore, though, which needs the level if etcd has gone back to before an upgrade.
+  if (!status.whole) co_return Verdict{TESSERA_UNAVAILABLE, "the cluster is not whole; see `tessera status`"};
   if (std::ranges::all_of(control.keepers, is_old))
     co_return Verdict{TESSERA_CONFLICT, "no keeper of this release is running; restart the keepers first"};
 

@@ -1,5 +1,7 @@
 #include "collection/scores.h"
 
+#include <cmath>
+
 namespace tessera::collection {
 
 double score_argument(Bytes word, const char* refusal) {
@@ -36,7 +38,12 @@ Range::Bound Range::parse(Bytes word) const {
   if (by_ == By::kRank) return {.rank = integer_argument(word)};
   const bool excluded = word.starts_with('(');
   if (by_ == By::kScore) {
-    const double score = score_argument(word.substr(excluded ? 1 : 0), "ERR min or max is not a float");
+    // Redis takes more for a bound than for a score: spaces may lead, and too much is infinite.
+    const std::string digits(word.substr(excluded ? 1 : 0));
+    char* stop = nullptr;
+    const double score = std::strtod(digits.c_str(), &stop);
+    if (digits.empty() || stop != digits.data() + digits.size() || std::isnan(score))
+      throw Refusal("ERR min or max is not a float");
     return {.at = {score}, .excluded = excluded};
   }
   if (word == "-" || word == "+") return {.beyond = word == "-" ? -1 : 1};

@@ -137,6 +137,7 @@ def main() -> None:
 
         shop.of_commands = NEW
         install(shop, NEW)
+        shop.must("archive", "--other-keys=backup")
         shop.must("upgrade")
         for server in shop.servers:
             take_step(shop, dice, server, NEW)
