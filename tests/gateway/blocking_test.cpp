@@ -4,6 +4,7 @@
 
 #include "gateway/in_process.h"
 #include "gateway/two_gateways.h"
+#include "gateway/unruly_store.h"
 
 namespace tessera::gateway {
 namespace {
@@ -18,6 +19,28 @@ class BlockingPops : public TwoGateways {
     ASSERT_TRUE(support::eventually([&] { return redis("INFO clients").find(line) != std::string::npos; }));
   }
 };
+
+TEST(StalledPops, TakeNothingOnceTheirClientHasLeft) {
+  const InProcess gateway{{.timeout_ms = 60'000}};
+  RawClient leaver = gateway.connect();
+  ASSERT_EQ(leaver("RPUSH jobs 1"), integer(1));
+  store::stall_writes_of("jobs");
+  leaver.send("BLPOP jobs 0\r\n");
+  ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
+  store::stall_writes_of(std::nullopt);
+  std::this_thread::sleep_for(300ms);  // One that closes its side at once still wants its element.
+  leaver.close_own_side();
+  ASSERT_TRUE(support::eventually([&] { return leaver.is_heard(); }));
+  // Each has a thread of its own.
+  std::array others{gateway.connect(), gateway.connect(), gateway.connect()};
+  for (RawClient& other : others) ASSERT_EQ(other("PING"), "+PONG\r\n");
+  store::release_writes();
+  EXPECT_EQ(leaver.reply(), kNothing);
+
+  RawClient job = gateway.connect();
+  job.send_and_close_own_side("BLPOP jobs 0\r\n");
+  EXPECT_EQ(job.reply(), encode({"jobs", "1"}));
+}
 
 TEST_F(BlockingPops, EachKindWaitsForAPushThroughAnotherGateway) {
   RawClient pusher = connect_to_second();

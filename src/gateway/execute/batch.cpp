@@ -1,6 +1,7 @@
 #include "gateway/execute/batch.h"
 
 #include "format/own_request.h"
+#include "gateway/blocking/commands.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -150,7 +151,10 @@ tessera_action Batch::run(Cells::Items items) {
   if (form_ == Form::kExec) session_->scripts.begin_run();
   replies_.clear();
   posts_.keep_first(0);
-  is_aborted_ = has_lost_watch(items);
+  // A blocking pop may have waited out a failover, and what it took for a client that has gone would be lost.
+  const bool pops_for_nobody = (session_->quitting || session_->guard.client_timed_out()) &&
+                               form_ == Form::kWhole && blocks(*footprint_.parts()[0].call.command);
+  is_aborted_ = pops_for_nobody || has_lost_watch(items);
   if (is_aborted_) {
     Reply(replies_, session_->protocol).null_array();
     return TESSERA_KEEP;
