@@ -39,6 +39,23 @@ The prototype had a second copy of the commit and of the deed's conditions, and 
 
 The waiter's rule is that of any overwritten put, and `tests/model/waiter_test.cpp` checks it in 479,000 states. Each of its eight conditions is needed.
 
+## What it gains
+
+These are three runs each of `57bbbf68` and `36ddd238` in turn, by `tessera compare --cases main --only tessera --seconds 6`, on 32 AMD EPYC cores of a shared host. No answer was wrong. Costs are µs for 242 operations.
+
+| load | build | thousands for each CPU-second | clients | servers | messages | p99 of gets, ms |
+|---|---|---|---|---|---|---|
+| The main job | Rows | 215, 198, 202 | 583, 624, 615 | 423, 464, 458 | 7.2, 7.5, 7.8 | 2.3, 2.6, 2.5 |
+| | Batches | 204, 193, 185 | 586, 627, 649 | 469, 496, 522 | 7.2, 8.3, 8.1 | 2.7, 2.5, 2.5 |
+| 128 clients with ticks of 972 | Rows | 228, 233, 244 | 536, 527, 497 | 392, 385, 368 | 3.3, 3.2, 3.1 | 7.5, 7.2, 7.0 |
+| | Batches | 245, 263, 254 | 477, 432, 456 | 383, 362, 375 | 3.5, 3.0, 3.0 | 5.9, 6.6, 6.8 |
+
+**At ticks of 972 that is 4 to 13% more. The main job showed no gain, and was 3 to 8% worse.** Its servers, whose code is the same, took 7 to 14% more in those runs. The warm-up of 16 s may have left a log's growth in the
+timed part, and the host was busier in two of the three. Neither is proven to be the cause.
+
+So both libraries then ran side by side on two clusters of an Intel machine, and changed clusters once. One cluster took 8.1 and 8.2 messages a tick and the other 7.3 and 7.4, whichever library it had. The servers took 391 and 406 µs
+with rows, and 398 and 378 with batches. The clients took 792 and 782, against 768 and 719. That is about half of the prototype's gain, which kept no `Submission` and had smaller results. A lone request took 22.3 and 21.5 µs, against 22.6 and 21.3.
+
 ## What the profile showed next
 
 These are a client's µs for a tick of the main job, with the generator. The builds ran side by side on six busy cores of an Intel Xeon, without link-time optimisation. Runs of one build differ by about 10.

@@ -122,7 +122,8 @@ struct Waiters {
   void steps(const State& s, Next& next) const {
     next.add_if(!s.has_begun, [](State& n) { n.has_begun = true; });
     fail_over(s, next);
-    for (uint8_t epoch = 0; epoch < (s.failover == State::kReplayed ? 2 : 1); ++epoch) {
+    const uint8_t epochs = s.failover == State::kReplayed ? 2 : 1;
+    for (uint8_t epoch = 0; epoch < epochs; ++epoch) {
       write(s, epoch, next);
       wait(s, epoch, next);
     }

@@ -37,6 +37,7 @@ struct Publication {
 //
 // Call open(), log() for each record, and end_step(). Whenever the round has ended, in whatever epoch, call
 // step() for each record that is left, and end_step() again.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small vector never makes it longer.
 class Commit {
  public:
   // Where it happens. The shard and the route stay the same until it has ended.

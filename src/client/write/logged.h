@@ -10,6 +10,7 @@
 namespace tessera {
 
 // The records of one write that a replay could still find. All are built on one version of one slot.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small vector never makes it longer.
 struct Logged : LoggedAt {
   SlotVersion number{};     // The lowest.
   bool unanswered = false;  // A publish may have succeeded unseen.
