@@ -2,6 +2,7 @@
 // its keys hold. The library and the gateway run the same ones, inside an update, a transaction or a get.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -108,7 +109,7 @@ std::span<const Command> sorted_set_commands();
 std::span<const Command> score_algebra_commands();
 std::span<const Command> list_commands();
 
-const std::vector<Command>& all_commands();
+std::array<std::span<const Command>, 5> command_families();
 
 // The name that TYPE gives.
 Bytes name_of_type(uint32_t type);

@@ -58,9 +58,12 @@ const char* kept_for_ever(Bytes refusal) {
 }  // namespace
 
 const Command* find_command(Bytes name) {
-  const std::vector<Command>& all = all_commands();
-  const auto found = std::ranges::find_if(all, [name](const Command& each) { return is(name, each.name); });
-  return found != all.end() ? &*found : nullptr;
+  for (const std::span<const Command> family : command_families()) {
+    const auto found =
+        std::ranges::find_if(family, [name](const Command& each) { return is(name, each.name); });
+    if (found != family.end()) return &*found;
+  }
+  return nullptr;
 }
 
 const char* find_misuse(Bytes words, bool may_write) {

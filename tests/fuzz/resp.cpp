@@ -9,24 +9,37 @@ using namespace tessera;  // NOLINT(google-build-using-namespace)
 
 namespace {
 
-void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& owned) {
+Bytes after_one_reply(Bytes text) {
+  for (int64_t due = 1; due > 0; --due) {
+    const Bytes line = text.substr(0, text.find('\n') + 1);
+    TESSERA_CHECK(line.ends_with("\r\n"), "a command gave no reply, or part of one");
+    text.remove_prefix(line.size());
+    const int64_t count = parse_integer(line.substr(1, line.size() - 3)).value_or(-1);
+    if (line[0] == '*' && count > 0) due += count;
+    if (line[0] != '$' || count < 0) continue;
+    TESSERA_CHECK(text.substr(count, 2) == "\r\n", "a string has the wrong length");
+    text.remove_prefix(count + 2);
+  }
+  return text;
+}
+
+void run(const gateway::Words& words, gateway::Cell& cell, OwnedArgs& owned) {
   for (const std::string& word : words) owned.add(word);
   std::string text;
   gateway::Reply reply(text, gateway::Protocol::kResp2);
   const gateway::Envelope envelope(owned.view());
   try {
     const gateway::Command& command = gateway::resolve(envelope, false);
-    const gateway::Args args = envelope.words.from(1);
+    const Args args = envelope.words.from(1);
     TESSERA_CHECK(!envelope.id || command.keys_in(args).size() <= TESSERA_MAX_TRANSACTION_KEYS,
                   "a request id was given to more keys than a transaction holds");
     if (!command.on_each_key()) return;
     apply(command, args.from(0, command.stride(args)), cell, reply);
-  } catch (const gateway::Refusal& refusal) {
+  } catch (const Refusal& refusal) {
     reply.error(refusal.what());
   }
-  TESSERA_CHECK(text.ends_with("\r\n"), "a command gave no reply");
-  TESSERA_CHECK(text[0] == '$' || text.find('\n') == text.size() - 1, "a command gave two replies");
-  TESSERA_CHECK(cell.value().size() <= TESSERA_MAX_VALUE_BYTES, "a value outgrew the limit");
+  TESSERA_CHECK(after_one_reply(text).empty(), "a command gave two replies");
+  TESSERA_CHECK(cell.stored().size() <= TESSERA_MAX_VALUE_BYTES, "a value outgrew the limit");
 }
 
 }  // namespace
@@ -39,13 +52,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   gateway::Cell cell;
   cell.load(tessera_item{.earliest_ms = 1, .latest_ms = 1});
-  std::vector<gateway::OwnedArgs> kept(commands.size());  // The cell may point into any of them.
+  std::vector<OwnedArgs> kept(commands.size());  // The cell may point into any of them.
   for (size_t i = 0; i < commands.size(); ++i) {
     const gateway::Words& words = commands[i];
     run(words, cell, kept[i]);
-    if (gateway::glob_matches(words.front(), words.back())) {
-      TESSERA_CHECK(words.back().starts_with(gateway::glob_prefix(words.front())),
-                    "a scan would miss a match");
+    if (glob_matches(words.front(), words.back())) {
+      TESSERA_CHECK(words.back().starts_with(glob_prefix(words.front())), "a scan would miss a match");
     }
   }
   return 0;

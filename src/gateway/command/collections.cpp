@@ -30,6 +30,16 @@ class RespSink final : public collection::Sink {
   Reply& reply_;
 };
 
+// Most replies tell what the write has found, so each counts as a claim.
+Command wrap(const collection::Command& shared) {
+  Command command{shared.name, shared.arity, OnCell{}};
+  command.shared = &shared;
+  if (shared.find_keys != nullptr) command.run = OnCells{};
+  if (shared.writes()) command.flags = Command::kWrites | Command::kClaims;
+  if (shared.effect == collection::Command::Effect::kAccumulates) command.flags |= Command::kAccumulates;
+  return command;
+}
+
 }  // namespace
 
 void run_on_collections(const collection::Command& command, Args args, std::span<Cell* const> cells,
@@ -47,17 +57,11 @@ void run_on_collections(const collection::Command& command, Args args, std::span
   }
 }
 
-// Most replies tell what the write has found, so each counts as a claim.
 std::span<const Command> collection_commands() {
   static const auto all = [] {
     std::vector<Command> commands;
-    for (const collection::Command& shared : collection::all_commands()) {
-      Command& command = commands.emplace_back(Command{shared.name, shared.arity, OnCell{}});
-      command.shared = &shared;
-      if (shared.find_keys != nullptr) command.run = OnCells{};
-      if (shared.writes()) command.flags = Command::kWrites | Command::kClaims;
-      if (shared.effect == collection::Command::Effect::kAccumulates) command.flags |= Command::kAccumulates;
-    }
+    for (const auto family : collection::command_families())
+      std::ranges::transform(family, std::back_inserter(commands), wrap);
     return commands;
   }();
   return all;
