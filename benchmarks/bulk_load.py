@@ -16,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests/repros"))
 
-from lib.harness import isolate, leave  # noqa: E402
+from lib.harness import isolate, leave, until  # noqa: E402
 from lib.narrow import Narrow  # noqa: E402
 
 
@@ -32,15 +32,17 @@ def main() -> int:
     parser.add_argument("--clients", type=int, default=60)
     parser.add_argument("--shards", type=int, default=4)
     parser.add_argument("--keeper-mbit", type=int, default=500, help="of each of two keepers' links")
-    parser.add_argument("--announce", action="store_true", help="tell `create` how many keys will come")
+    parser.add_argument("--announce", action="store_true", help="first tell `tune` how many keys will come")
     options = parser.parse_args()
     isolate()
-    cluster = Narrow(options.keys, shards=options.shards)
-    cluster.flags |= {"keys": options.keys} if options.announce else {}
-    with cluster:
+    with Narrow(options.keys, shards=options.shards) as cluster:
         for keeper in cluster.keepers:
             cluster.shape(keeper, f"tbf rate {options.keeper_mbit}mbit burst 128kb latency 50ms")
         before, began = bytes_to_keepers(cluster), time.time()
+        if options.announce:
+            cluster.run("tune", keys=options.keys).check_returncode()
+            until(lambda: cluster.status()["index_slots"] > options.keys * 1.3, 300, "the indexes have grown")
+        growth_seconds = time.time() - began
         job = {name: vars(options)[name] for name in ("keys", "value_size", "clients")}
         bench = cluster.start_bench(**job, rate=1000, seconds=1)
         samples = [cluster.status()]
@@ -57,6 +59,7 @@ def main() -> int:
         "all_right": bench.returncode == 0,
         "keys": keys,
         "keys_per_second": round(keys / seconds),
+        "seconds_of_growth_ahead": round(growth_seconds, 1),
         "keeper_bytes_of_a_key": received // keys,
         "keeper_us_of_a_key": round(keeper_seconds / keys * 1e6, 2),
         "rehashes": len(pauses),

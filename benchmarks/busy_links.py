@@ -8,6 +8,7 @@ layouts by memory, messages, latency and the speed of the rebuild. TESSERA_BIN n
 
 import argparse
 import json
+import re
 import statistics
 import subprocess
 import sys
@@ -79,25 +80,25 @@ def describe(cluster: Narrow, status: Any) -> str:
 def watch_rebuild(cluster: Narrow, meter: Meter, seconds: int) -> dict[str, Any]:
     """Call it at the fault. Cleaning also does away with lost blocks, and counts as rebuilding here."""
     began = time.time()
-    left: dict[float, int] = {}
-    whole_after = None
-    sent = []
-    for end in (5, *range(10, seconds + 1, 15)):
-        while time.time() < began + end:
-            time.sleep(1)
-            status, now = cluster.status(), time.time() - began
-            if whole_after is None:
-                left[now] = status["to_move_bytes"]
-                whole_after = round(now) if status["whole"] and now > 3 else None
+    sent, left = [], []
+    # A status reads every segment table, which shows in the p99 of its second.
+    for end in (3, 15, *range(35, seconds, 40), seconds):
+        time.sleep(max(began + end - time.time(), 0))
         sent.append(meter.print_table(f"until {end} s"))
+        status = cluster.status()
+        left.append(round(status["to_move_bytes"] / 1e6))
         print(describe(cluster, status), flush=True)
-    lost = max(left.values())
+    took = [int(s) for s in re.findall(r"has all its blocks again, after (\d+) s", logs_of(cluster))]
     return {
         "sent_mbit_after": sent,
-        "lost_mb": round(lost / 1e6),
-        "rebuild_mb_per_s": round((lost - left[max(left)]) / max(left) / 1e6, 1),
-        "whole_after_s": whole_after,
+        "mb_to_move": left,
+        "whole": status["whole"],
+        "shards_took_s": sorted(took),
     }
+
+
+def logs_of(cluster: Narrow) -> str:
+    return "".join((cluster.dir / f"{keeper}.log").read_text() for keeper in cluster.keepers)
 
 
 def main() -> int:
@@ -107,6 +108,7 @@ def main() -> int:
     parser.add_argument("--groups", type=int, default=1)
     parser.add_argument("--code", default="8+1")
     parser.add_argument("--shards", type=int, default=10)
+    parser.add_argument("--memory", default="2GiB", help="of each server")
     parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--rate", type=int, default=100_000, help="operations a second")
     parser.add_argument("--clients", type=int, help="by default each has the main job's rate")
@@ -120,7 +122,9 @@ def main() -> int:
     parser.add_argument("--tune", default="", help="flags of `tessera tune`, as in --tune='--link-mbit 250'")
     options = parser.parse_args()
     isolate()
-    shape = {name: vars(options)[name] for name in ("keepers", "shards", "servers", "groups", "code")}
+    shape = {
+        name: vars(options)[name] for name in ("keepers", "shards", "servers", "groups", "code", "memory")
+    }
     job = {name: vars(options)[name] for name in ("clients", "places") if vars(options)[name]}
     figures: dict[str, Any] = {}
     with Narrow(options.keys, homes=options.servers // options.groups, **shape) as cluster:
@@ -142,8 +146,7 @@ def main() -> int:
 
         seconds = options.before + options.after
         figures |= cluster.run_job(options.rate, options.warmup, seconds, story, **job)
-        logs = "".join((cluster.dir / f"{keeper}.log").read_text() for keeper in cluster.keepers)
-        figures["keepers_benched"] = logs.count("leaves its shards")
+        figures["keepers_benched"] = logs_of(cluster).count("leaves its shards")
     print(json.dumps(figures))
     return 1 if figures["failed"] else 0
 

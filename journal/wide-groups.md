@@ -37,3 +37,24 @@ With 40 shards the chosen deal has a share of 0.39, and with 160 of 0.31. The ha
 
 **Where it meets other features.** A set only ranks the servers that `pick_member` may choose anyway. It is not stored, and no client knows of it. So requests, transactions, expiry, the archive, restores, encryption and the programs of 0.4.0 cannot tell. Keepers that disagree, as in an upgrade, a split or without etcd, only spread the blocks less evenly.
 The simulator's profile `wide` has failovers, folds, splits, racks, drains and additions. A deal takes time in proportion to shards times servers, once for a segment or a block. Status would have needed one for each shard, and does without.
+
+## A reserve and a limit
+
+Nobody knew the links' rates, so a rebuild's floor was a segment in 32 s, however fast they were. With `Tuning::link_mbit` it gets from 10% to 25% of the busiest link. Each shard takes that share divided by the most sets that two servers have in common, so keepers need not agree on anything.
+The reserve is the timetable that folds already had, and within the limit a rebuild still gives way. Whole blocks are too coarse for a limit, so nothing is lent under one. It is off by default, since the rate must be stated. The two percentages are a guess.
+
+In `ARebuildGetsItsReserve` every slice is late, and the rebuild takes 2% of the links without the reserve and at least 7% with it. `ARebuildKeepsToItsLimit` has idle links. Neither changes what is written, or when a block counts as rebuilt.
+
+All of a shard's jobs used to wait for the slowest, so a review saw a rebuild run for only a third to a half of the time. It now goes on beside any step that began without it (`Lanes`), but not once a failover or a new view is waiting. That was not timed by itself.
+
+## The chance of loss
+
+By the formulas of the sizing page, with two crashes a year for each server and a rebuild of 7 minutes in a small group. A wide one is taken to rebuild three times as fast, and any `m+1` of its servers to share a set, which overstates its risk at 8+2.
+
+| 40 servers | years for one loss |
+|---|---|
+| Four groups at 8+1 | 52 |
+| One group at 8+1 | 36 |
+| One group at 8+2 | 110,000 |
+
+So `tessera size` plans a wide group only with two parity blocks or more. For five billion keys of 1,200 bytes on servers of 240 GiB, that takes 48 servers, where groups of ten at 8+1 take 50.

@@ -14,6 +14,6 @@ The first version did not record such pauses in the group at all, and the simula
 
 **Tests.** The script, and `ShardsMoveWhileTheirIndexesGrow`, which catches `rehashes_hold_up_moves`.
 
-**What is open.** Keepers raise `homes` with a margin of keys, but the first move waits for a time, and no insert waits for the move. The permit's four silences count from when the shard first looks, however long the group has rested, and the move then yields to each urgent rehash.
+**What was left.** Keepers raise `homes` with a margin of keys, but the first move waits for a time, and no insert waits for the move. The permit's four silences count from when the shard first looks, however long the group has rested, and the move then yields to each urgent rehash.
 The first move came after 1.9 and 2.4 s in two runs that passed, and after 2.3 s in one from before `4c74d3d8`. In the soak's failure it came after 3.7 s, and the home was full after 2.8 s. So nothing points to a regression, though none was ruled out.
-With `silence_ms=10_000` the script's one run to its end had 276,062 puts refused as full. The fix to try makes inserts wait while a move that makes room is due.
+With `silence_ms=10_000` the script's one run to its end had 276,062 puts refused as full. [Inserts now wait](../announced-keys.md#a-load-that-was-not-announced) for the moves. `InsertsWaitForTheMovesThatMakeRoom` fails in four of its ten seeds without that. They can reach their deadline if the moves take longer.

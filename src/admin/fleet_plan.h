@@ -30,7 +30,7 @@ struct FleetHardware {
 struct FleetPlan {
   Spec spec;  // Its racks are the zones.
   uint32_t groups = 0;
-  const char* limit = "";    // Why there are no fewer groups.
+  const char* limit = "";    // Why there are no fewer servers, if there could be.
   uint64_t usable_keys = 0;  // While a zone is down, if there are zones.
 
   double server_cores = 0;  // Of each, on average.

@@ -120,12 +120,11 @@ CopySize berth_among(std::span<const Piece> pieces, const View& view) {
   return neighbours.berth_for(copy_size_for(view, keys));
 }
 
-// An index never gets smaller than it began, so one that is for more keys than could be stored wastes its
-// memory for good.
+// For even the smallest records, of as many keys as are announced.
 bool has_no_room(const View& view) {
-  const uint64_t columns = Room(view).capacity(copy_size_for(view, 0)).columns;
-  const uint64_t keys = keys_for(view, view.geometry().first_index_slots);
-  return columns == 0 || storable_bytes(view.geometry(), columns) < keys * kRecordHeaderBytes;
+  const uint64_t keys = announced_keys(view);
+  const uint64_t columns = Room(view).capacity(copy_size_for(view, keys)).columns;
+  return storable_bytes(view.geometry(), columns) <= keys * kRecordHeaderBytes;
 }
 
 // How many racks the data of such a view would outlast.

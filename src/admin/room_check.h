@@ -7,7 +7,8 @@
 
 namespace tessera {
 
-// Why a new cluster would have no room for data, if so. Each server of the spec must state its memory.
+// Why a cluster would have no room for data, or for the keys that are announced, if so. Each server of the
+// spec must state its memory.
 std::optional<std::string> find_lack_of_room(const Spec& spec);
 
 // Why a change of the spec would leave a shard less room than it has, and too little for what it holds, if

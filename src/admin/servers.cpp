@@ -315,8 +315,9 @@ Task<Verdict> retune(Operator& admin, std::function<void(Tuning&)> change) {
   Tuning tuning = spec.tuning;
   change(tuning);
   SpecEdit edit = [&](Spec& edited) {
+    const uint64_t keys = edited.tuning.keys;
     change(edited.tuning);
-    return Failure();
+    return edited.tuning.keys > keys ? find_lack_of_room(edited) : Failure();
   };
   if (tuning.homes != spec.tuning.homes) {
     // A cluster that shows nothing may be tuned too.

@@ -3,6 +3,7 @@
 
 #include "backup/filtered_source.h"
 #include "backup/origin.h"
+#include "cli/announce_keys.h"
 #include "cli/archive_notes.h"
 #include "cli/bulk_command.h"
 #include "cli/commands.h"
@@ -230,6 +231,11 @@ class Restoration {
         source_of(archive_, {Step::Kind::kLoadArchive, Step::Kind::kAddArchivedIds}),
         !flags_.keep_existing && flags_.is_whole() && (flags_.overwrite || flags_.archives.empty()),
         flags_.part.index};
+    // The archive's keys are mostly the backup's too.
+    const uint64_t keys = job.backup != nullptr    ? backup_->keys()
+                          : job.archive != nullptr ? archive_->keys()
+                                                   : 0;
+    if (!flags_.chooses()) cli::announce_keys(config_, loss_, keys * flags_.part.count);
     StepTaker taker(job, loss_);
     Restored chosen;
     const Restored& tally = flags_.chooses() ? chosen : taker.tally();
@@ -244,13 +250,14 @@ class Restoration {
         taker.take(plan);
       }
     } catch (const Failure& failure) {
-      const uint64_t keys =
+      const uint64_t in_files =
           (backup_ != nullptr ? backup_->keys() : 0) + (archive_ != nullptr ? archive_->keys() : 0);
       const bool is_bare = !flags_.overwrite && !flags_.keep_existing && !flags_.finish;
       throw Failure(
           failure.status(),
           fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again{}",
-                      failure.what(), tally.written.load(), keys, is_bare ? " with --keep-existing" : ""));
+                      failure.what(), tally.written.load(), in_files,
+                      is_bare ? " with --keep-existing" : ""));
     }
     if (job.backup == nullptr && job.archive == nullptr) return;
     const auto bytes_of = [](const Source* source) { return source != nullptr ? source->file_bytes() : 0; };

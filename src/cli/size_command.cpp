@@ -7,6 +7,7 @@
 #include "cli/status_text.h"
 #include "command/options.h"
 #include "format/record.h"
+#include "keeper/space/stripe_sets.h"
 #include "tessera/tessera.h"
 
 namespace tessera::cli {
@@ -16,6 +17,16 @@ struct Options {
   FleetLoad load;
   FleetHardware hardware;
 };
+
+void recommend_two_parity_blocks(const FleetLoad& load, FleetHardware hardware) {
+  hardware.m = 2;
+  const auto plan = plan_fleet(load, hardware);
+  if (!plan || !is_wide(plan->spec.geometry, plan->spec.servers.size() / plan->groups)) return;
+  std::cout << fmt::format(
+      "\nWe recommend --code {}+2, on {} servers in {}. That survives two crashes at once, and rebuilds "
+      "sooner.\n",
+      hardware.k, plan->spec.servers.size(), count_text(plan->groups, "wide group"));
+}
 
 void print_plan(const FleetLoad& load, const FleetHardware& hardware) {
   if (const auto lack = find_lack_of_zones(hardware)) fail(kBadInput, "each zone is a rack, and " + *lack);
@@ -30,7 +41,7 @@ void print_plan(const FleetLoad& load, const FleetHardware& hardware) {
        fmt::format(
            "{}, in {} of {}{}{}{}", servers, count_text(plan->groups, "group"), servers / plan->groups,
            has_zones ? fmt::format(", with {} in each zone", servers / plan->groups / hardware.zones) : "",
-           plan->groups > 1 ? "; fewer would lack the " : "", plan->groups > 1 ? plan->limit : "")},
+           *plan->limit != 0 ? "; fewer would lack the " : "", plan->limit)},
       {"", fmt::format("each has {}, and keeps {:.1f} cores busy on average",
                        size_text(hardware.server_bytes), plan->server_cores)},
       {"", fmt::format("a home sends {:.1f} of its {} Gbit/s", plan->server_gbit, hardware.server_gbit)},
@@ -44,10 +55,13 @@ void print_plan(const FleetLoad& load, const FleetHardware& hardware) {
       {"", fmt::format("each needs {} and {}", count_text(plan->keeper_cores, "core"),
                        size_text(plan->keeper_bytes))},
       {"", fmt::format("each receives {:.1f} of its {} Gbit/s", plan->keeper_gbit, hardware.keeper_gbit)},
-      {"create", fmt::format("tessera create --code {}+{} --shards {} --log-size {}MiB --homes {}{}",
-                             geometry.k, geometry.m, geometry.shards, geometry.log_bytes / kMiB,
-                             plan->spec.tuning.homes, has_zones ? " --survive-racks 1" : "")},
+      {"create",
+       fmt::format(
+           "tessera create --code {}+{} --shards {} --log-size {}MiB --homes {} --keys {} --link-mbit {}{}",
+           geometry.k, geometry.m, geometry.shards, geometry.log_bytes / kMiB, plan->spec.tuning.homes,
+           plan->spec.tuning.keys, plan->spec.tuning.link_mbit, has_zones ? " --survive-racks 1" : "")},
   });
+  if (hardware.m == 1 && plan->groups > 1) recommend_two_parity_blocks(load, hardware);
 }
 
 }  // namespace

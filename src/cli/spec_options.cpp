@@ -5,22 +5,25 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
+#include <variant>
 
 #include "command/options.h"
 #include "config/config.h"
 #include "format/vote_only.h"
-#include "keeper/index/index_sizing.h"
 
 namespace tessera::cli {
 namespace {
 
 struct TuningField {
   const char* name;
-  uint32_t Tuning::* member;
-  uint32_t least;
-  uint32_t most;
+  std::variant<uint32_t Tuning::*, uint64_t Tuning::*> member;
+  uint64_t least;
+  uint64_t most;
   const char* help;
 
+  uint64_t of(const Tuning& tuning) const {
+    return std::visit([&](auto each) -> uint64_t { return tuning.*each; }, member);
+  }
   std::string flag() const { return "--" + std::regex_replace(name, std::regex("_"), "-"); }
 };
 
@@ -28,6 +31,8 @@ constexpr uint32_t kHourMs = 3'600'000;
 
 constexpr auto kTuningFields = std::to_array<TuningField>({
     {"homes", &Tuning::homes, 1, kMaxGroupServers, "How many servers of a group share its indexes and logs"},
+    {"keys", &Tuning::keys, 0, uint64_t{1} << 42,
+     "Make room in the indexes for so many keys, ahead of their load"},
     {"survive_racks", &Tuning::survive_racks, 0, kMaxColumns,
      "Refuse any layout that would not survive the loss of so many racks, or zones"},
     {"silence_ms", &Tuning::silence_ms, 20, kHourMs, "Until a silent server is dropped"},
@@ -37,11 +42,16 @@ constexpr auto kTuningFields = std::to_array<TuningField>({
      "Dead bytes left uncleaned under load, over live ones"},
     {"rebuild_mib_per_s", &Tuning::rebuild_mib_per_s, 0, 1'000'000,
      "Pace of a group's rebuilds and moves; 0 is no limit"},
+    {"link_mbit", &Tuning::link_mbit, 0, 10'000'000, "The speed of each server's link; 0 is unknown"},
+    {"rebuild_least_percent", &Tuning::rebuild_least_percent, 0, 100,
+     "Of a known link, what a rebuild takes however busy it is"},
+    {"rebuild_most_percent", &Tuning::rebuild_most_percent, 1, 100,
+     "The most that it takes; 100 is no limit"},
     {"scrub_interval_s", &Tuning::scrub_interval_s, 0, 365 * 86'400,
      "Between scrubs; 0 scrubs only on demand"},
     {"fold_paused", &Tuning::fold_paused, 0, 1, "For tests: 1 stops folding, so the logs fill and puts fail"},
 });
-static_assert(kTuningFields.size() * sizeof(uint32_t) == sizeof(Tuning), "list every field above");
+static_assert(kTuningFields.size() == 13 && sizeof(Tuning) == 64, "list every field above");
 
 // Prometheus refuses a whole page for one label that is not.
 bool is_utf8(const std::string& text) {
@@ -56,28 +66,29 @@ void TuningOptions::add_to(CLI::App& command) {
   for (size_t index = 0; index < kTuningFields.size(); ++index) {
     const TuningField& field = kTuningFields[index];
     command
-        .add_option_function<uint32_t>(
-            field.flag(), [this, index](uint32_t value) { given_[index] = value; },
-            fmt::format("{} (default: {})", field.help, Tuning{}.*field.member))
+        .add_option_function<uint64_t>(
+            field.flag(), [this, index](uint64_t value) { given_[index] = value; },
+            fmt::format("{} (default: {})", field.help, field.of({})))
         ->check(CLI::Range(field.least, field.most).description(""))
         ->group("Tuning");
   }
 }
 
 void TuningOptions::apply(Tuning& tuning) const {
-  for (const auto& [index, value] : given_) tuning.*kTuningFields[index].member = value;
+  for (const auto& [index, value] : given_)
+    std::visit([&](auto member) { tuning.*member = value; }, kTuningFields[index].member);
 }
 
 nlohmann::ordered_json tuning_json(const Tuning& tuning) {
   nlohmann::ordered_json object;
-  for (const TuningField& field : kTuningFields) object[field.name] = tuning.*field.member;
+  for (const TuningField& field : kTuningFields) object[field.name] = field.of(tuning);
   return object;
 }
 
 std::string tuning_text(const Tuning& tuning) {
   std::string text;
   for (const TuningField& field : kTuningFields) {
-    text += fmt::format("{:<20}{:>8}  {}\n", field.flag(), tuning.*field.member, field.help);
+    text += fmt::format("{:<24}{:>11}  {}\n", field.flag(), field.of(tuning), field.help);
   }
   return text;
 }
@@ -120,9 +131,6 @@ void SpecOptions::add_to(CLI::App& command) {
       .add_option("--most-shards", most_shards_,
                   "Keep room for splits up to so many (default: by the memory, at most 8 times the shards)")
       ->check(CLI::Range(1U, kMaxShards).description(""));
-  command
-      .add_option("--keys", keys_, "Start the indexes with room for so many keys, which speeds up their load")
-      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 42).description(""));
   add_size_option(command, "--log-size", log_bytes_,
                   "Each shard's log, a power of two (default: by the memory)");
   command
@@ -157,7 +165,6 @@ Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) c
     spec.geometry.hash_seed.most_splits =
         static_cast<uint8_t>(std::countr_zero(most_shards_ / spec.shards()));
   }
-  spec.geometry.first_index_slots = slots_for({.spec = spec}, keys_ / spec.shards());
   if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
   tuning_.apply(spec.tuning);
   for (ServerSpec& server : servers) server.rack = rack_named(server.rack);

@@ -18,7 +18,7 @@ class TuningOptions {
   void apply(Tuning& tuning) const;
 
  private:
-  std::map<size_t, uint32_t> given_;
+  std::map<size_t, uint64_t> given_;
 };
 
 nlohmann::ordered_json tuning_json(const Tuning& tuning);
@@ -35,7 +35,6 @@ class SpecOptions {
   uint32_t m_ = 1;
   uint32_t shards_ = 0;
   uint32_t most_shards_ = 0;
-  uint64_t keys_ = 0;
   uint64_t log_bytes_ = 0;
   std::optional<uint32_t> lease_ms_;
   TuningOptions tuning_;

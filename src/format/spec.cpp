@@ -69,7 +69,7 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
   }
   if (g.first_index_slots == 0 || g.first_index_slots % kBucketSlots != 0 || g.part_slots % kBucketSlots != 0)
     return "the index must be whole buckets";
-  if (g.first_index_slots > kMaxIndexSlots) return "so many keys need more shards";
+  if (g.first_index_slots > kMaxIndexSlots) return "the first index is too large";
   if (g.max_segments < 8 || g.max_segments > segment_ids(g)) return "max_segments is out of range";
   if (g.lease_ms > 2000) return "the lease must be at most 2000 ms, or a failover could not end in time";
   return std::nullopt;
@@ -150,6 +150,7 @@ std::optional<std::string> find_fault(const Spec& spec) {
                 ? "; let `tessera split` make more first"
                 : "");
   }
+  if (!archive::try_encode(spec.tuning, spec.level)) return kNeedsLevel5;
   Spec in_a_view = spec;
   in_a_view.losses.clear();  // See View::follow.
   // The last eighth is left to the copies, which list their extents.
@@ -160,6 +161,9 @@ std::optional<std::string> find_fault(const Spec& spec) {
   if (t.homes < 1) return "homes must be at least 1";
   if (t.silence_ms < 20 || t.open_chunk_ms < 20) return "silence_ms and open_chunk_ms must be at least 20";
   if (t.garbage_percent < 1 || t.garbage_percent > 1000) return "garbage_percent must be from 1 to 1000";
+  if (t.rebuild_most_percent < std::max(t.rebuild_least_percent, 1U))
+    return "rebuild_most_percent must be at least 1, and at least rebuild_least_percent";
+  if (t.keys / spec.shards() > kMaxIndexSlots / 4 * 3) return "so many keys need more shards";
   return std::nullopt;
 }
 

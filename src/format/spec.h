@@ -79,11 +79,22 @@ struct Tuning {
   uint32_t fold_paused = 0;
   // Commands refuse whatever would leave a group unable to lose so many racks. See admin/rack_goal.h.
   uint32_t survive_racks = 0;
+  // That the cluster will come to hold. Indexes grow for them at once, as far as there is room.
+  uint64_t keys = 0;
+  // Of each server's link. Nobody else knows it, so with 0 a rebuild takes just what the links have to spare.
+  // Otherwise it gets a share of each link between these two. See journal/wide-groups.md.
+  uint32_t link_mbit = 0;
+  uint32_t rebuild_least_percent = 10;
+  uint32_t rebuild_most_percent = 25;
 
   void fields(auto& io) {
     io(homes, silence_ms, open_chunk_ms, fold_age_ms, garbage_percent, rebuild_mib_per_s, scrub_interval_s,
        fold_paused);
     io.tagged(80, survive_racks);
+    io.tagged(170, keys);
+    io.tagged(171, link_mbit);
+    io.tagged(172, rebuild_least_percent, Tuning().rebuild_least_percent);
+    io.tagged(173, rebuild_most_percent, Tuning().rebuild_most_percent);
   }
 };
 

@@ -13,6 +13,7 @@ constexpr Duration kLongestWait = 100ms;
 Lanes::Lanes(Env& env, std::vector<Job> jobs) : env_(env), ended_(env) {
   for (Job& job : jobs) {
     if (!jobs_.empty()) order_.push_back(jobs_.size());
+    going_on_ |= job.goes_on ? job.lanes : 0;
     jobs_.push_back({std::move(job)});
   }
 }
@@ -25,6 +26,7 @@ Task<> Lanes::take_step(State& state) {
     state.not_before = env_.now() + kAfterFailure;
   }
   busy_ &= ~state.job.lanes;
+  holding_ &= busy_;
   ++steps_ended_;
   ended_.notify();
 }
@@ -45,6 +47,9 @@ Task<Time> Lanes::run(std::function<Verdict()> verdict) {
     Time next = Time::max();
     if (so_far == Verdict::kGoOn || (so_far == Verdict::kWindDown && busy_ != 0))
       consider(urgent, steps, next);
+    for (State& state : jobs_) {
+      if (so_far == Verdict::kWindDown && state.job.goes_on && holding_ != 0) consider(state, steps, next);
+    }
     for (size_t place = 0, left = order_.size(); so_far == Verdict::kGoOn && left > 0; --left) {
       const uint64_t begun_before = steps_begun_;
       consider(jobs_[order_[place]], steps, next);
@@ -55,6 +60,8 @@ Task<Time> Lanes::run(std::function<Verdict()> verdict) {
         std::ranges::rotate(rest, rest.begin() + 1);
       }
     }
+    if (so_far == Verdict::kGoOn || (busy_ & ~going_on_ & ~urgent.job.lanes) != 0)
+      holding_ = busy_ & ~going_on_;
     // A step that never had to wait may have another behind it.
     if (steps_ended_ != ended_before || (so_far != Verdict::kGoOn && busy_ == 0)) next = env_.now();
     if (busy_ == 0) co_return next;

@@ -2,7 +2,8 @@
 //
 // A job names the lanes that its steps occupy, and two steps run together only if they share none. Now and
 // then all steps must end, so that the keeper can look at the servers and change the view. The first job is
-// the urgent one: it goes on taking steps for as long as any other is still finishing its last.
+// the urgent one: it goes on taking steps for as long as any other is still finishing its last. A job that
+// `goes_on` does so too, but only beside steps that would have been taken without it, so that the two end.
 #pragma once
 
 #include <functional>
@@ -20,6 +21,7 @@ class Lanes {
     std::function<Time()> due;
     // Yields false if it was interrupted or could not do its work.
     std::function<Task<bool>()> step;
+    bool goes_on = false;
   };
   enum class Verdict : uint8_t { kGoOn, kWindDown, kStop };
 
@@ -44,6 +46,8 @@ class Lanes {
   std::vector<size_t> order_;  // Of all jobs but the first: the one that has waited longest leads.
   Signal ended_;
   uint32_t busy_ = 0;
+  uint32_t going_on_ = 0;  // The lanes of the jobs that go on,
+  uint32_t holding_ = 0;   // and of the steps beside which they may.
   uint64_t steps_begun_ = 0;
   uint64_t steps_ended_ = 0;
   bool failed_ = false;

@@ -68,7 +68,7 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
        [this] { return reaper_.leftovers().check_suspects(); }},
       {kSegments | kIndex, [this] { return if_so(scrubber_.due()); }, [this] { return scrub(); }},
       {kSegments | kIndex, [this] { return loss_due(); }, [this] { return take_loss(); }},
-      {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuild(); }},
+      {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuild(); }, true},
   };
 }
 
@@ -311,7 +311,8 @@ Task<bool> Scheduler::keep_cleaning(Cleaner& cleaner, Hand* hand) {
 
 Time Scheduler::rebuilding_due() {
   if (!may_move_records() && checkpointer_.has_slots_to_copy()) return Time::max();
-  return rebuilder_.due();
+  // Its bytes would leave at once, and be in the way of what is awaited.
+  return owner_.jobs_are_awaited() ? Time::max() : rebuilder_.due();
 }
 
 Task<bool> Scheduler::rebuild() {

@@ -74,7 +74,7 @@ Task<bool> SegmentReader::read(const Segment& segment, uint64_t offset, MutableB
 }
 
 Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, MutableBytes into,
-                                       SpareLinks* spare) {
+                                       SpareLinks* spare, Time until) {
   // Every column of data that can be read is, or a check of these bytes would miss its damage.
   Links links{};
   uint32_t sources = 0;
@@ -91,7 +91,7 @@ Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, 
   const Buffer parity(std::popcount(sources >> segment.k) * stripes * cell);
   char* next_parity = parity.data();
   std::vector<char*> cells;
-  SpareRound round(spare);
+  SpareRound round(spare, until);
   for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
     for (uint32_t source = 0; source < segment.columns.size(); ++source) {
       if ((sources >> source & 1) == 0) continue;

@@ -35,7 +35,7 @@ class SegmentReader {
                          uint32_t avoid = 0);
   // Reads whole stripes. Where a column is missing, this reads half as much as read() does.
   Task<bool> read_stripes(const Segment& segment, uint64_t offset, MutableBytes into,
-                          SpareLinks* spare = nullptr);
+                          SpareLinks* spare = nullptr, Time until = Time::max());
   // Reads a range in one way after another, until what is in `into` passes. Each stripe may need to do
   // without other columns.
   Task<bool> read_around_damage(const Segment& segment, uint64_t offset, MutableBytes into,

@@ -14,6 +14,10 @@
 
 namespace tessera {
 
+inline Duration time_for(uint64_t bytes, uint64_t bytes_per_s) {
+  return Duration(bytes * 1'000'000'000 / bytes_per_s);
+}
+
 // One for each thread.
 class SpareLinks {
  public:
@@ -27,6 +31,7 @@ class SpareLinks {
 
   SpareLinks(Env& env, const Geometry& geometry, std::function<Haste()> haste = [] { return Haste::kNone; });
 
+  Time now() const { return env_.now(); }
   // How many bytes a step of a job may move, and still end soon.
   uint64_t step_bytes() const { return 8 * slice_bytes_; }
   // The same for a step that costs some twenty messages, however little it moves.

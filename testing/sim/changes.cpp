@@ -191,10 +191,16 @@ Task<> Changes::end_split() {
 Task<> Changes::retune() {
   const uint32_t homes = dice_.between(1, spec_.geometry.least_servers());
   const uint32_t garbage_percent = dice_.pick({5U, 22U, 60U});
-  world_.trace(Detail::kEvents, "operator: {} homes", homes);
+  // The last is more than some clusters can hold.
+  const uint64_t keys = dice_.pick({0U, 300U, 2000U, 20'000U});
+  const uint32_t link_mbit = dice_.pick({0U, 100U, 10'000U});
+  world_.trace(Detail::kEvents, "operator: {} homes, {} keys, links of {}", homes, keys, link_mbit);
   co_await edit([&](Spec& spec) {
     spec.tuning.homes = homes;
     spec.tuning.garbage_percent = garbage_percent;
+    if (spec.level < kCollectionsLevel) return;
+    spec.tuning.keys = keys;
+    spec.tuning.link_mbit = link_mbit;
   });
 }
 

@@ -78,7 +78,7 @@ TEST(Size, PlansForTheLossOfAZoneOrNamesACodeThatSurvivesIt) {
 
 // A zone has two blocks of every stripe. So one that lacks a server holds as few stripes as two zones do.
 TEST(Size, CountsOnSixOfNineServersInThreeZones) {
-  const FleetLoad load{.keys = 300'000'000, .pair_bytes = 1000};
+  const FleetLoad load{.keys = 150'000'000, .pair_bytes = 1000};
   const auto plan = plan_fleet(load, {.k = 4, .m = 2, .server_bytes = 64 * kGiB, .zones = 3});
   ASSERT_TRUE(plan);
   ASSERT_EQ(plan->spec.servers.size(), plan->groups * 9);
@@ -91,6 +91,19 @@ TEST(Size, CountsOnSixOfNineServersInThreeZones) {
   const CopySize size = copy_size_for({.spec = plan->spec}, plan->usable_keys / plan->spec.geometry.shards);
   const auto columns_of = [&](const Spec& spec) { return Room({.spec = spec}).capacity(size).columns; };
   EXPECT_LE(columns_of(plan->spec) * 4, columns_of(without_zones) * 3);
+}
+
+TEST(Size, PlansWideGroupsOnlyWithSeveralParityBlocks) {
+  const FleetLoad load{.keys = 5'000'000'000, .pair_bytes = 1200};
+  const FleetPlan small =
+      plan_fleet(load, {.k = 8, .m = 1, .server_bytes = 240 * kGiB}).value_or(FleetPlan{});
+  EXPECT_EQ(small.spec.servers.size(), small.groups * 10);
+  EXPECT_GT(small.groups, 1);
+  const FleetPlan wide = plan_fleet(load, {.k = 8, .m = 2, .server_bytes = 240 * kGiB}).value_or(FleetPlan{});
+  EXPECT_EQ(wide.groups, 1);
+  EXPECT_GE(wide.spec.shards(), wide.spec.servers.size());
+  EXPECT_THAT(tessera(words_of("size --keys 5000000000 --bytes 1200 --code 8+1 --memory 240GiB")).out,
+              testing::HasSubstr("We recommend --code 8+2"));
 }
 
 // benchmarks/capacity.py fills such a cluster.

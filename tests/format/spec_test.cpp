@@ -59,6 +59,18 @@ TEST(Spec, TakesTheLossOfEveryShard) {
   EXPECT_EQ(find_fault(spec), std::nullopt);
 }
 
+TEST(Spec, TakesTuningOfLevel5OnlyAtThatLevel) {
+  Spec spec = spec_of_groups({6}, plan_geometry(4, 1, 6, 1, kGiB));
+  spec.tuning = {.keys = 5'000'000, .link_mbit = 25'000, .rebuild_least_percent = 0};
+  spec.level = 5;
+  ASSERT_EQ(find_fault(spec), std::nullopt);
+  const Tuning read = archive::decode<Spec>(archive::encode(spec)).value_or(Spec{}).tuning;
+  EXPECT_EQ(std::tuple(read.keys, read.link_mbit, read.rebuild_least_percent, read.rebuild_most_percent),
+            std::tuple(5'000'000U, 25'000U, 0U, 25U));
+  spec.level = 4;
+  EXPECT_EQ(find_fault(spec), kNeedsLevel5);
+}
+
 TEST(Spec, TakesOneLargeGroupWithTheLongestNames) {
   Spec spec{.geometry = plan_geometry(4, 1, 60, 1, kGiB)};
   for (int i = 10; i < 70; ++i)

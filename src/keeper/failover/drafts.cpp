@@ -8,13 +8,13 @@ namespace tessera {
 bool may_be_drafted(const View& before, const View& next) {
   // Any other field may change, so that no new one can stop a failover.
   const auto for_etcd = [](auto& view) {
-    return std::tie(view.spec.level, view.unproven, view.loss, view.losses_accepted, view.losses_settled,
+    return std::tie(view.unproven, view.loss, view.losses_accepted, view.losses_settled,
                     view.losses_without_backup, view.blind_loss, view.unmarked_loss);
   };
   View same = next;
   for_etcd(same) = for_etcd(before);
   const bool needs_etcd = before.stranded ? before.unproven : next.stranded;
-  return !before.copies.empty() && !next.copies.empty() && !needs_etcd &&
+  return !before.copies.empty() && !next.copies.empty() && !needs_etcd && next.level() == before.level() &&
          archive::encode(same) == archive::encode(next) &&
          publishable(next).size() <= Directory(next.geometry()).room_for_view() && !TESSERA_MUTANT(no_drafts);
 }

@@ -142,11 +142,21 @@ std::optional<IndexSizing::Wish> IndexSizing::wish_to_grow(const View& view, Tim
               !blocks_inserts && keys_ <= most_keys(view)};
 }
 
-std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, Pressure pressure) const {
+std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, Pressure pressure,
+                                                   uint64_t awaited) const {
   const bool pressed = pressure == Pressure::kToShrink;
-  // No more keys come to a shard that has no room, however fast they came until now.
-  const bool fills = pressed ? keys_ + logged_ > most_keys(view) : would_fill_before_its_turn(view, now);
-  if (crowded_ >= least_scale(view) || pressure == Pressure::kToGrow || fills) return wish_to_grow(view, now);
+  if (pressed || keys_ >= awaited) awaited = 0;
+  // No more keys come to a shard that has no room, or than are awaited, however fast they came until now.
+  const bool fills =
+      pressed || awaited != 0 ? keys_ + logged_ > most_keys(view) : would_fill_before_its_turn(view, now);
+  const uint64_t for_awaited = slots_for(view, awaited);
+  if (crowded_ >= least_scale(view) || pressure == Pressure::kToGrow || fills) {
+    auto wish = wish_to_grow(view, now);
+    if (wish) wish->slots = std::max(wish->slots, for_awaited);
+    return wish;
+  }
+  if (awaited > most_keys(view))
+    return Wish{.least_slots = for_awaited, .slots = for_awaited, .can_wait = true};
 
   if (now < held_until_ && pressure == Pressure::kNone) return std::nullopt;
   // Room that was taken for keys which never came goes back in full, as does room that records need.
@@ -155,10 +165,11 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, P
   const bool settled = pressed || seconds(now - steady_.first) > 2 + (real(keys_) / kMostMovedPerSecond);
   // A size that was too small for more keys may do for far fewer. A full shard tries it sooner.
   const bool has_fewer = keys_ < too_small_ / 3 || (pressed && keys_soon(keys_) < too_many_keys_);
-  const uint64_t fitting = slots_for(view, keys_ + logged_);
+  const uint64_t fitting = std::max(slots_for(view, keys_ + logged_), for_awaited);
   const uint64_t smaller = fitting > too_small_ || has_fewer ? fitting : least_that_fits();
   const uint64_t scale = largest_scale(view);
-  if (!settled || real(keys_) >= real(scale) * least_load || smaller >= scale) return std::nullopt;
+  if (!settled || real(std::max(keys_, awaited)) >= real(scale) * least_load || smaller >= scale)
+    return std::nullopt;
   return Wish{.least_slots = smaller, .slots = smaller, .shrinks = true};
 }
 

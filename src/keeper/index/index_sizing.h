@@ -27,6 +27,10 @@ uint64_t most_keys(const View& view);
 // The size of an index that holds so many keys at its usual load, and the reverse.
 uint64_t slots_for(const View& view, uint64_t keys);
 uint64_t keys_for(const View& view, uint64_t slots);
+// The shard's share of Tuning::keys, and an eighth more, since placed keys make shards unequal.
+inline uint64_t announced_keys(const View& view) {
+  return view.spec.tuning.keys * 9 / 8 / view.slice().count();
+}
 // Room for a larger index is kept once this many keys would need one. The second is the reverse.
 constexpr uint64_t keys_soon(uint64_t keys) { return keys + (keys / 16); }
 constexpr uint64_t keys_before(uint64_t soon) { return soon - (soon / 17); }
@@ -71,7 +75,9 @@ class IndexSizing {
 
   // Clear of the size that was last found too small.
   uint64_t least_that_fits() const;
-  std::optional<Wish> wish(const View& view, Time now, Pressure pressure = Pressure::kNone) const;
+  // `awaited` keys have been announced, and would find room.
+  std::optional<Wish> wish(const View& view, Time now, Pressure pressure = Pressure::kNone,
+                           uint64_t awaited = 0) const;
 
  private:
   static constexpr double kMostMovedPerSecond = 1e6;  // That it counts on.

@@ -34,6 +34,11 @@ void Resizer::ask_for_growth(uint32_t position) {
   sizing_.note_crowded(owner_.layout().index().part_at(position).scale());
 }
 
+bool Resizer::stuck() const {
+  if (!inserts_wait_ || owner_.env().now() >= retry_at_) return false;
+  return !budget_.awaits_moves() || !budget_.has_room_for(1, wish_.least_slots);
+}
+
 bool Resizer::may_begin() const {
   const View& view = owner_.view();
   return std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty() && owner_.certain() &&
@@ -81,8 +86,23 @@ IndexSizing::Pressure Resizer::pressure() const {
                                                                                            : kNone;
 }
 
+// As many of the announced keys as would fit, if they were like the latest.
+uint64_t Resizer::awaited_keys() const {
+  const View& view = owner_.view();
+  const uint64_t announced = announced_keys(view);
+  if (announced <= segments_.totals().keys || !budget_.knows_room() || TESSERA_MUTANT(announcement_unheard))
+    return 0;
+  // The homes are spread first, while the copies are small. And an index with many lost slots can only
+  // double.
+  const bool may_grow = budget_.has_room_with_homes(view.spec.tuning.homes) &&
+                        (!has_many_lost_slots() || budget_.has_room_for(0, 2 * least_scale(view)));
+  return most_that(
+      [&](uint64_t keys) { return budget_.has_room_for(sizing_.bytes_until(keys), slots_for(view, keys)); },
+      may_grow ? announced : std::min(announced, most_keys(view)));
+}
+
 std::optional<IndexSizing::Wish> Resizer::find_wish() const {
-  const auto wish = sizing_.wish(owner_.view(), owner_.env().now(), pressure());
+  const auto wish = sizing_.wish(owner_.view(), owner_.env().now(), pressure(), awaited_keys());
   // However fast keys come, it is no gain if the shard would then be full sooner.
   if (wish && wish->can_wait &&
       !budget_.has_room_for(sizing_.bytes_until(keys_before(most_keys(owner_.view()))) + 1,

@@ -18,8 +18,8 @@ class Resizer {
   void ask_for_growth(uint32_t position);
   // A restore has found the shard full. Each key that it brings back needs a slot beside its given-up one.
   void make_room_for_restore() { restore_waits_ = true; }
-  // Inserts wait for a larger index, and the last attempt at one has failed.
-  bool stuck() const { return inserts_wait_ && owner_.env().now() < retry_at_; }
+  // Inserts wait for a larger index, the last attempt at one has failed, and no move will make room for it.
+  bool stuck() const;
   // The room that is kept for a rehash is what fills the shard, and once that is over it has room for more,
   // beyond the `coming` bytes.
   bool will_make_room(uint64_t coming = 0) const;
@@ -57,6 +57,7 @@ class Resizer {
   bool has_many_lost_slots() const;
   bool should_drop_given_up() const;
   IndexSizing::Pressure pressure() const;
+  uint64_t awaited_keys() const;
   std::optional<IndexSizing::Wish> find_wish() const;
   std::optional<RehashPlan> plan_for(const IndexSizing::Wish& wish, uint64_t slots,
                                      uint64_t most_parts) const;

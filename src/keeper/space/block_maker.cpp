@@ -7,6 +7,8 @@ namespace {
 
 // The stripes of a part stay cached until they have been checked.
 constexpr uint64_t kMostRead = kMiB;
+// A part takes two round trips, which are slow just when the reserve is needed.
+constexpr uint64_t kReservedPartsInASecond = 10;
 
 }  // namespace
 
@@ -21,12 +23,18 @@ BlockMaker::BlockMaker(const Geometry& geometry, ShardId shard, Segment segment,
       lost_(lost),
       target_(target) {}
 
-Task<BlockMaker::Result> BlockMaker::make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch) {
-  const uint64_t wanted = std::min(spare.step_bytes(), kMostRead) / cell_bytes_ / (lost_ ? segment_.k : 1);
+Task<BlockMaker::Result> BlockMaker::make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch,
+                                               uint64_t least_bytes_per_s) {
+  const uint64_t reserved = lost_ ? least_bytes_per_s / kReservedPartsInASecond * segment_.k : 0;
+  const uint64_t wanted =
+      std::min(std::max(spare.step_bytes(), reserved), kMostRead) / cell_bytes_ / (lost_ ? segment_.k : 1);
   const uint64_t cells = std::min(std::max<uint64_t>(std::min(wanted, most_cells_), 1),
                                   segment_.stripes - (next_ / cell_bytes_));
   const MutableBytes room = scratch.resize(cells * cell_bytes_ * (lost_ ? segment_.columns.size() : 1));
-  const Result result = co_await (lost_ ? decode(reader, spare, room, cells) : copy(reader, spare, room));
+  const Time until =
+      least_bytes_per_s != 0 ? spare.now() + time_for(cells * cell_bytes_, least_bytes_per_s) : Time::max();
+  const Result result =
+      co_await (lost_ ? decode(reader, spare, room, cells, until) : copy(reader, spare, room));
   next_ += cells * cell_bytes_;
   co_return result;
 }
@@ -46,17 +54,17 @@ Task<BlockMaker::Result> BlockMaker::copy(SegmentReader& reader, SpareLinks& spa
 
 // Decoded from records that had not passed their checksums, a block would take on any damage of the others.
 Task<BlockMaker::Result> BlockMaker::decode(SegmentReader& reader, SpareLinks& spare, MutableBytes room,
-                                            uint64_t cells) {
+                                            uint64_t cells, Time until) {
   const uint64_t stripe_bytes = segment_.k * cell_bytes_;
   const uint64_t parity_bytes = (segment_.columns.size() - segment_.k) * cell_bytes_;
   const MutableBytes data = room.first(cells * stripe_bytes);
-  if (!co_await reader.read_stripes(segment_, next_ * segment_.k, data, &spare))
+  if (!co_await reader.read_stripes(segment_, next_ * segment_.k, data, &spare, until))
     co_return Result::kInterrupted;
   if (!passes_checks(bytes_in(data)) && !TESSERA_MUTANT(rebuild_unchecked)) co_return Result::kDamaged;
 
   Link* to = reader.link_to(target_);
   if (to == nullptr) co_return Result::kInterrupted;
-  SpareRound round(&spare);
+  SpareRound round(&spare, until);
   for (uint64_t cell = 0; cell < cells; ++cell) {
     char* stripe = &data[cell * stripe_bytes];
     char* parity = room.data() + data.size() + (cell * parity_bytes);

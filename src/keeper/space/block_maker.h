@@ -20,11 +20,14 @@ class BlockMaker {
 
   uint64_t bytes_made() const { return next_; }
   bool finished() const { return next_ == segment_.stripes * cell_bytes_; }
-  Task<Result> make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch);
+  // However busy the links are, it decodes `least_bytes_per_s`.
+  Task<Result> make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch,
+                         uint64_t least_bytes_per_s = 0);
 
  private:
   Task<Result> copy(SegmentReader& reader, SpareLinks& spare, MutableBytes room);
-  Task<Result> decode(SegmentReader& reader, SpareLinks& spare, MutableBytes room, uint64_t cells);
+  Task<Result> decode(SegmentReader& reader, SpareLinks& spare, MutableBytes room, uint64_t cells,
+                      Time until);
   bool passes_checks(Bytes stripes);
   bool is_sound(Bytes stored) const;
 

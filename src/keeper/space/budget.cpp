@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "format/layout.h"
 #include "keeper/index/index_sizing.h"
+#include "keeper/space/berths.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -80,11 +81,19 @@ bool Budget::has_room_for_log(uint64_t log_bytes, uint64_t percent) {
 
 bool Budget::has_room_with_homes(uint32_t homes) {
   if (!knows_room()) return true;
-  const CopySize size = berth_with(with_margin(contents_.keys), owner_.layout().extents());
+  const uint64_t keys = std::max(contents_.keys, announced_keys(owner_.view()));
+  const CopySize size = berth_with(with_margin(keys), owner_.layout().extents());
   auto known = outgrown_at_.find({size, homes});
   if (known == outgrown_at_.end())
     known = outgrown_at_.try_emplace({size, homes}, room_->outgrows_homes_at(size, homes)).first;
   return contents_.stored_bytes < known->second;
+}
+
+bool Budget::awaits_moves() const {
+  const View& view = owner_.view();
+  const uint32_t berths = berths_for(view.geometry(), group_of(view), shards_in_group(view));
+  return std::ranges::any_of(view.copies,
+                             [&](const Copy& copy) { return extents_.neighbours_on(copy.member) >= berths; });
 }
 
 uint32_t Budget::homes() const { return std::max(homes_for(owner_.view()), assumed_homes_); }

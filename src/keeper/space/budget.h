@@ -35,6 +35,8 @@ class Budget {
   bool has_room_for_log(uint64_t log_bytes, uint64_t percent);
   // Whether that setting of `homes` leaves the shard room to grow.
   bool has_room_with_homes(uint32_t homes);
+  // Whether a server of the shard's copies has more copies than berths. Keepers spread those as they grow.
+  bool awaits_moves() const;
   // Plans for at least so many, although the spec has fewer.
   void assume_homes(uint32_t homes);
   uint32_t assumed_homes() const { return assumed_homes_; }

@@ -36,6 +36,11 @@ std::set<ShardId> Extents::neighbours_in(const Table& table) const {
   return shards;
 }
 
+size_t Extents::neighbours_on(uint32_t member) const {
+  const auto table = tables_.find(member);
+  return table == tables_.end() ? 0 : neighbours_in(table->second).size();
+}
+
 // Other jobs go on using the old table until the new one has arrived.
 Task<bool> Extents::read_table(uint32_t member) {
   Link* link = owner_.if_up(member);

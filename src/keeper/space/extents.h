@@ -27,6 +27,8 @@ class Extents {
   bool would_crowd(const Counts& for_copies) const;
   // The shards that have extents on the eligible members.
   std::set<ShardId> shards_present() const;
+  // How many other shards have a copy there.
+  size_t neighbours_on(uint32_t member) const;
   uint64_t extents_of(uint32_t member) const;
   // The extents of the largest copy that any shard has on a member.
   uint64_t largest_copy() const;

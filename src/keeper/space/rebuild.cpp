@@ -103,7 +103,25 @@ bool Rebuilder::is_awaited(const SegmentState& state, uint32_t column) const {
   return server != nullptr && (!server->draining || server->slow);
 }
 
+void Rebuilder::note_losses() {
+  const View& view = owner_.view();
+  const Time now = owner_.env().now();
+  const bool lacks_blocks = std::ranges::any_of(segments_.all(), [&](const auto& entry) {
+    return count_up(view, entry.second.segment) < std::ssize(entry.second.segment.columns);
+  });
+  has_loss_ = (lacks_blocks || group_of(view).missing > 0) && !TESSERA_MUTANT(moves_beside_a_rebuild);
+  rates_ = lacks_blocks ? rebuild_rates(view) : RebuildRates();
+  if (lacks_blocks) {
+    lost_since_ = lost_since_.value_or(now);
+  } else if (const auto since = std::exchange(lost_since_, std::nullopt)) {
+    owner_.log(Severity::kInfo, "has all its blocks again, after " + std::to_string((now - *since) / 1s) +
+                                    " s; " + std::to_string(std::exchange(rebuilt_bytes_, 0) / kMiB) +
+                                    " MiB were rebuilt");
+  }
+}
+
 void Rebuilder::plan() {
+  note_losses();
   relapses_.look(owner_.view(), owner_.env().now());
   wanted_.clear();
   wanted_ = queue_moves();
@@ -129,11 +147,6 @@ Rebuilder::Free Rebuilder::queue_moves() {
   Free free = extents_.free_extents();
   const Roles roles(owner_.view());
   foreigners_ = members_of_other_groups(owner_.view());
-  const auto lacks_a_block = [&](const auto& entry) {
-    return count_up(owner_.view(), entry.second.segment) < std::ssize(entry.second.segment.columns);
-  };
-  has_loss_ = (group_of(owner_.view()).missing > 0 || std::ranges::any_of(segments_.all(), lacks_a_block)) &&
-              !TESSERA_MUTANT(moves_beside_a_rebuild);
   queue_.clear();
   Free leaving;
   Free wanted;
@@ -208,13 +221,15 @@ uint64_t Rebuilder::bytes_to_move() const {
 Time Rebuilder::due() const {
   if (queue_.empty() && under_way().empty()) return Time::max();
   const Duration when_idle = lent_.empty() ? 1ms : kBetweenLooksAtLoans;
-  return std::max(step_ended_ + (step_bytes_ == 0 ? when_idle : 0ms),
-                  step_began_ + time_to_move(owner_.view(), step_bytes_));
+  return std::max({step_ended_ + (step_bytes_ == 0 ? when_idle : 0ms),
+                   step_began_ + time_to_move(owner_.view(), step_bytes_),
+                   step_began_ + (rates_.most != 0 ? time_for(step_bytes_, rates_.most) : 0ns)});
 }
 
 Task<bool> Rebuilder::move_more() {
   const uint64_t rate = owner_.tuning().rebuild_mib_per_s * kMiB;
-  step_limit_ = std::min({kStepBytes, 4 * owner_.geometry().extent_bytes, rate > 0 ? rate / 32 : kStepBytes});
+  step_limit_ = std::min({kStepBytes, 4 * owner_.geometry().extent_bytes, rate > 0 ? rate / 32 : kStepBytes,
+                          rates_.most > 0 ? rates_.most / 32 : kStepBytes});
   step_bytes_ = 0;
   step_began_ = owner_.env().now();
   bool good = true;
@@ -291,7 +306,8 @@ bool Rebuilder::is_wanted(Transfer& transfer) {
 
 Task<> Rebuilder::make_part(Transfer& transfer, Scratch& scratch) {
   const Time began = owner_.env().now();
-  const auto result = co_await transfer.maker->make_more(owner_.reader(), owner_.spare(), scratch);
+  const auto result = co_await transfer.maker->make_more(owner_.reader(), owner_.spare(), scratch,
+                                                         rates_.least / transfers_.size());
   transfer.worked += std::min(owner_.env().now() - began, kLongestPart);
   longest_own_block_ = std::max(longest_own_block_, transfer.worked);
   const uint64_t made = transfer.maker->bytes_made();
@@ -355,6 +371,7 @@ Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
   TESSERA_PROBE("block moved");
   Column& column = state->segment.columns[ended.block.column];
   if (owner_.view().is_up(column.member)) extents_.ask_for_sweep();
+  rebuilt_bytes_ += ended.block.lost ? ended.block.bytes : 0;
   column = ended.target;
   owner_.count(&Report::moved_bytes, ended.block.bytes);
   co_return co_await segments_.save_home_last(ended.block.segment);

@@ -58,6 +58,7 @@ class Rebuilder {
   // `leaving` is how many blocks are already planned to leave the column's server.
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles, uint64_t leaving = 0) const;
+  void note_losses();
   // Fills the queue, and returns the room that blocks which found no place are waiting for.
   Free queue_moves();
   void ask_for_room(const Segment& segment, uint32_t column, const Free& free, const Roles& roles,
@@ -100,7 +101,10 @@ class Rebuilder {
   std::set<uint32_t> suspects_;
   Time planned_at_;
   uint64_t step_limit_ = 0;  // In bytes.
-  uint64_t step_bytes_ = 0;  // Of the step that is under way, or of the last.
+  RebuildRates rates_;       // As of the last plan, if that has found lost blocks.
+  std::optional<Time> lost_since_;
+  uint64_t rebuilt_bytes_ = 0;  // Since then.
+  uint64_t step_bytes_ = 0;     // Of the step that is under way, or of the last.
   Time step_began_;
   Time step_ended_;
 };

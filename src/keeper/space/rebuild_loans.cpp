@@ -15,7 +15,7 @@ constexpr size_t kMostLoans = 64;
 
 // An operator's limit is kept by one keeper alone. And a block that is only moved needs its room twice.
 bool Rebuilder::may_lend() const {
-  return owner_.tuning().rebuild_mib_per_s == 0 && !queue_.empty() &&
+  return owner_.tuning().rebuild_mib_per_s == 0 && rates_.most == 0 && !queue_.empty() &&
          (queue_.back().lost || extents_.plentiful()) && !owner_.disturbed();
 }
 

@@ -12,17 +12,19 @@ namespace {
 // changes many more sets when a server is added.
 constexpr double kMostSharing = 1.25;
 
+size_t width_of_a_set(const Geometry& geometry, size_t servers, size_t shards) {
+  return std::max<size_t>(geometry.columns(), divide_up(servers, shards));
+}
+
 // Servers go by their position in Group::listed here.
 class Dealer {
  public:
   Dealer(const Geometry& geometry, const Group& group, std::span<const ShardId> shards, uint32_t homes)
       : geometry_(geometry),
         servers_(group.listed),
-        width_(std::max<size_t>(geometry.columns(), divide_up(servers_.size(), shards.size()))),
+        width_(width_of_a_set(geometry, servers_.size(), shards.size())),
         data_width_(width_ - (width_ * geometry.m / geometry.columns())),
-        most_shared_(static_cast<uint32_t>(
-            std::ceil(kMostSharing * static_cast<double>(shards.size() * width_ * (width_ - 1)) /
-                      static_cast<double>(servers_.size() * (servers_.size() - 1))))),
+        most_shared_(most_shared_sets(geometry, servers_.size(), shards.size())),
         held_(servers_.size()),
         shared_(servers_.size() * servers_.size()),
         in_rack_(group.places) {
@@ -151,6 +153,13 @@ class Dealer {
 };
 
 }  // namespace
+
+uint32_t most_shared_sets(const Geometry& geometry, size_t servers, size_t shards) {
+  if (!is_wide(geometry, servers)) return shards;
+  const size_t width = width_of_a_set(geometry, servers, shards);
+  return static_cast<uint32_t>(std::ceil(kMostSharing * static_cast<double>(shards * width * (width - 1)) /
+                                         static_cast<double>(servers * (servers - 1))));
+}
 
 std::vector<StripeSet> deal_sets(const Geometry& geometry, const Group& group,
                                  std::span<const ShardId> shards, uint32_t homes,

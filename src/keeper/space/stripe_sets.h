@@ -18,6 +18,9 @@ inline bool is_wide(const Geometry& geometry, size_t servers) {
 // message. But its link also carries every write twice, and can spare only a small share of the reads.
 inline bool standbys_hold_data(const Geometry& geometry) { return geometry.k >= 6; }
 
+// The most shards that have blocks on both of any two servers.
+uint32_t most_shared_sets(const Geometry& geometry, size_t servers, size_t shards);
+
 struct StripeSet {
   std::vector<uint32_t> data;  // Members that are up.
   std::vector<uint32_t> parity;

@@ -30,7 +30,7 @@ class Narrow(ByHand):
             self.lengthen(node)
 
     def load_and_limit(self, mbit: int, keeper_mbit: int, **job: Any) -> None:
-        self.bench(**{"keys": self.keys, "clients": 2, "rate": 1000, "seconds": 1} | job)
+        self.bench(**{"keys": self.keys, "clients": len(self.servers) // 5, "rate": 1000, "seconds": 1} | job)
         until(lambda: self.status()["live_bytes"] > 1200 * self.keys, 60, "the load is folded")
         for node in self.servers + self.keepers:
             rate = mbit if node in self.servers else keeper_mbit

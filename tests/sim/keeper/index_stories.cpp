@@ -36,6 +36,45 @@ void versions_outlast_growth_and_shrinking(Stage& stage) {
   expect(stage.finish(stage.start(owner, sharpen)).status == TESSERA_CONFLICT, "and no longer");
 }
 
+void announce(Stage& stage, uint64_t keys) {
+  stage.edit([&](Spec& spec) { spec.tuning.keys = keys; });
+}
+
+void an_announced_load_needs_no_rehash(Stage& stage) {
+  announce(stage, 600);
+  stage.world.run_for(2s);
+  const uint32_t rehashes = stage.view().rehashes;
+  stage.world.run_for(5s);
+  put_keys(stage, 0, 600);
+  stage.until_folded();
+  expect(stage.view().rehashes == rehashes, "it neither shrinks before the load nor grows in it");
+}
+
+void an_announcement_can_be_withdrawn(Stage& stage) {
+  announce(stage, 600);
+  stage.await("the empty index grows", [&] { return stage.view().slots() >= 800; });
+  announce(stage, 0);
+  stage.await("the index is back at its first size", [&] { return stage.view().slots() == 64; });
+}
+
+int count_values_that_fit(Stage& stage) {
+  ClientProcess& writer = stage.client();
+  int count = 0;
+  while (stage.finish(stage.start(writer, putting(key(count), std::string(550, 'v')))).status == TESSERA_OK)
+    ++count;
+  return count;
+}
+
+// Far fewer keys fit than were announced, because their values are large.
+void an_announcement_takes_no_room_from_values(Stage& stage) {
+  Stage control = stage.twin();
+  const int usual = count_values_that_fit(control);
+  announce(stage, 5000);
+  stage.await("the empty index grows", [&] { return stage.view().slots() >= 2000; });
+  const int count = count_values_that_fit(stage);
+  expect(count >= usual * 9 / 10, fmt::format("{} values fit, and not just {}", usual, count));
+}
+
 // Their chunk was open when the keeper last looked at the log.
 void keys_change_just_before_the_pause(Stage& stage) {
   put_keys(stage, 0, 20);
@@ -384,6 +423,15 @@ std::vector<Story> index_stories() {
        {.slots = 256, .log_bytes = 64 * kKiB},
        {"no_overflow_read"}},
       {"VersionsOutlastGrowthAndShrinking", versions_outlast_growth_and_shrinking, kFolding, {}},
+      {"AnAnnouncedLoadNeedsNoRehash",
+       an_announced_load_needs_no_rehash,
+       {.fold_age_ms = 10, .extent_bytes = 64 * kKiB, .region_bytes = 4 * kMiB},
+       {"announcement_unheard"}},
+      {"AnAnnouncementCanBeWithdrawn", an_announcement_can_be_withdrawn, kFolding, {}},
+      {"AnAnnouncementTakesNoRoomFromValues",
+       an_announcement_takes_no_room_from_values,
+       {.fold_age_ms = 10, .max_segments = 256},
+       {}},
       {"KeysChangeJustBeforeThePause",
        keys_change_just_before_the_pause,
        kNotFolding,

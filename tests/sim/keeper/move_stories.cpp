@@ -109,6 +109,19 @@ void shards_move_while_their_indexes_grow(Stage& stage) {
   expect(stage.count_homes() > 1, "the homes spread while rehashes follow each other");
 }
 
+// The indexes fill the one home long before a move is permitted.
+void inserts_wait_for_the_moves_that_make_room(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
+  ClientProcess& client = stage.client();
+  for (int key = 0;; ++key) {
+    const Stage::Pending put = stage.start(client, putting(std::to_string(key), "x"));
+    for (const Duration end = stage.world.now() + 2500ms; !*put; stage.world.run_for(200us)) {
+      if (stage.world.now() > end) return client.kill();
+    }
+    expect(put->value().status == TESSERA_OK, fmt::format("key {} waits, and is not refused", key));
+  }
+}
+
 // Each takes so long to prepare its move that several find the group quiet.
 void slow_keepers_race_for_the_turn(Stage& stage) {
   stage.must_reach("permit lost to another shard");
@@ -265,6 +278,16 @@ std::vector<Story> move_stories() {
   const Stage::Cast cast{.shards = 4};
   return {
       {"ShardsTakeTurnsToMove", shards_take_turns_to_move, cast, {"no_permits"}},
+      {"InsertsWaitForTheMovesThatMakeRoom",
+       inserts_wait_for_the_moves_that_make_room,
+       {.servers = 8,
+        .fold_age_ms = 10,
+        .slots = 16,
+        .shards = 6,
+        .extent_bytes = 16 * kKiB,
+        .part_slots = 32,
+        .region_bytes = 1280 * kKiB},
+       {}},
       {"ShardsMoveWhileTheirIndexesGrow",
        shards_move_while_their_indexes_grow,
        {.fold_age_ms = 10, .slots = 16, .shards = 4, .part_slots = 32, .region_bytes = 2 * kMiB},

@@ -260,6 +260,32 @@ void a_rebuild_goes_on_where_nothing_is_spare(Stage& stage) {
   until_rebuilt(stage, 6s);
 }
 
+// Returns the percentage of a link of that speed which the rebuild has taken from each source.
+int64_t rebuild_on_links_of(Stage& stage, uint32_t mbit, Duration keepers_delay) {
+  fill(stage, 4000);
+  stage.edit([&](Spec& spec) { spec.tuning.link_mbit = mbit; });
+  stage.world.run_for(1s);
+  stage.keeper().machine.link_delay = keepers_delay;
+  ServerProcess& victim = fullest(stage);
+  const uint64_t lost = block_bytes_on(stage, &victim);
+  victim.kill();
+  stage.until_probe("decoded from parity");
+  const Duration began = stage.world.now();
+  until_rebuilt(stage, 20s);
+  return static_cast<int64_t>(lost * 8 * 100 / mbit) / ((stage.world.now() - began) / 1us);
+}
+
+void a_rebuild_keeps_to_its_limit(Stage& stage) {
+  const int64_t percent = rebuild_on_links_of(stage, 16, 0ms);
+  expect(percent >= 20 && percent <= 30, fmt::format("it takes a quarter of the links, not {}%", percent));
+}
+
+// Every slice is late.
+void a_rebuild_gets_its_reserve(Stage& stage) {
+  const int64_t percent = rebuild_on_links_of(stage, 160, 3ms);
+  expect(percent >= 7, fmt::format("it takes about a tenth of the links, not {}%", percent));
+}
+
 void what_is_read_most_is_rebuilt_first(Stage& stage) {
   fill(stage, 600);
   ServerProcess& victim = fullest(stage);
@@ -593,6 +619,8 @@ std::vector<Story> rebuild_stories() {
         .region_bytes = 4 * kMiB},
        {"only_homes_serve_logs"}},
       {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
+      {"ARebuildKeepsToItsLimit", a_rebuild_keeps_to_its_limit, large(64 * kKiB), {}},
+      {"ARebuildGetsItsReserve", a_rebuild_gets_its_reserve, large(512 * kKiB), {"rebuild_has_no_reserve"}},
       {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
       {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
       {"AHelperGoesOnAtAnotherServer",
