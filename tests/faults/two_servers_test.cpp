@@ -62,7 +62,8 @@ TEST(TwoParitiesInTurn, SuccessorDiesDuringRecovery) {
 }
 
 TEST(TwoParitiesInTurn, NewHomeDiesDuringRebuild) {
-  Story story(two_parities({"--rebuild-mib-per-s=1"}), 60'000);
+  // With a home on every server, each holds blocks too.
+  Story story(two_parities({"--shards=8", "--homes=8", "--rebuild-mib-per-s=1"}), 100'000);
   story.store_in_stripes();
   story.start_load();
 
