@@ -42,8 +42,8 @@ void a_group_that_has_grown_is_cut_off(Stage& stage) {
 // there would take most of its votes.
 void a_shard_is_bound_for_a_group_that_lacks_a_server(Stage& stage) {
   stage.put_some();
-  std::vector<ServerProcess*> group;
-  for (int i = 0; i < 3; ++i) group.push_back(&stage.add_server({.group = 1}));
+  std::vector<ServerProcess*> group(3);
+  for (ServerProcess*& server : group) server = &stage.add_server({.group = 1});
   stage.edit([&](Spec& spec) {
     for (const ServerProcess* server : group) spec.servers.push_back(server->role);
     spec.shard_groups = {1, 0};
