@@ -54,6 +54,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [The rules of fairness, in full](who-waits.md)
 - [One budget for what a client takes on](one-budget.md)
 - [Accepted requests under heavy overload](resting-clients.md)
+- [One rule of admission](one-admission.md)
 - [One slow server among many](one-slow-server.md)
 - [Why a put waited 11 s on a slow link](slow-links.md)
 

@@ -1,5 +1,7 @@
 # One budget for what a client takes on
 
+[One rule of admission](one-admission.md) has since replaced the gap and the window.
+
 **Problem.** On separate machines the median rose from 8 ms to as much as 450, at under 60% of the top rate, while messages a tick fell. After a failover on busy links the p99 stayed at 300 ms for half a minute.
 And at five times the peak, accepted requests reached their deadlines. Three places decided "busy", and the throttle had 17 constants.
 

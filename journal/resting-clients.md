@@ -1,5 +1,7 @@
 # Accepted requests under heavy overload
 
+[One rule of admission](one-admission.md) has since replaced the gap and the window.
+
 **Problem.** With 1,800 clients on the cluster's own eight cores, 300,000 accepted requests failed in each of two storms of 10 to 12 s. And [the last change to the throttle](one-budget.md) had passed two stories only by giving them four times their latency.
 
 A trace of each client's oldest request showed it taking about one step a second, with 400 to 3,000 requests in flight. The kernel gives each process the same share, which is under 3 ms a second. A client that woke a second late had accepted

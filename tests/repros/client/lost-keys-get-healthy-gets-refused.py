@@ -2,8 +2,8 @@
 """Beyond m losses, the keys that are left still work.
 
 docs/promises.md: "The affected keys give TESSERA_LOST ... Other keys work." Two servers that hold only
-blocks fall silent. A game then gets 100 keys in each tick, of which one in five is lost. The control asks for
-no lost key.
+blocks fall silent. A game then gets 100 keys in each tick, of which one in five is lost. Later it increments
+them instead. The control asks for no lost key.
 """
 
 import signal
@@ -42,11 +42,12 @@ int main(int, char** argv) {
   }
   tessera::Client client;
   int refused = 0, asked = 0;
-  for (int tick = 0; tick < 600; ++tick) {
+  for (int tick = 0; tick < 1200; ++tick) {
     for (int n = 0; n < 100; ++n) {
       const bool lost = argv[1][0] == 'T' && n % 5 == 0;
-      const bool busy =
-          client.submit(tessera::Request::get(keys[lost][rand() % keys[lost].size()])) != TESSERA_OK;
+      const std::string& key = keys[lost][rand() % keys[lost].size()];
+      const auto request = tick < 600 ? tessera::Request::get(key) : tessera::Request::increment(key, 1);
+      const bool busy = client.submit(request) != TESSERA_OK;
       asked += !lost, refused += !lost && busy;
     }
     while (client.poll().size() >= 200) continue;
@@ -67,5 +68,5 @@ with Cluster(memory="256MiB", shards=1, servers=6, fold_age_ms=100) as cluster:
     refused, asked, lost = cluster.output(game, not CONTROL)
 verdict(
     refused == 0,
-    f"{refused} of {asked} gets of sound keys were refused as BUSY; {lost} of 2000 keys are lost",
+    f"{refused} of {asked} requests for sound keys were refused as BUSY; {lost} of 2000 keys are lost",
 )
