@@ -65,6 +65,7 @@ TEST_F(CollectionsOnCluster, AreOneKeyToScansWatchesAndDeletes) {
   RawClient redis = connect();
   fill(redis);
   EXPECT_THAT(cluster.tessera({"get", "item:hash"}).err, HasSubstr("holds a collection"));
+  EXPECT_EQ(cluster.tessera({"ttl", "item:hash"}).out, "never\n");
   const std::string lister =
       "import redis, sys; print(*redis.Redis(port=sys.argv[1], "
       "password=sys.argv[2]).scan_iter(_type='zset'))";
