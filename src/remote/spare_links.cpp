@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kShortQueue = 2ms;
 // Verbs are cut only at multiples of this, so no word is.
 constexpr uint64_t kLeastSlice = 16 * kKiB;
-constexpr uint64_t kLargestSlice = 256 * kKiB;
+constexpr uint64_t kLargestSlice = 2 * kMiB;
 constexpr int kRestPerDelay = 4;
 // A thread that is busy or lacks a processor finds every reply late, which says nothing of the links.
 constexpr int kTimesOwnLag = 4;
