@@ -59,4 +59,6 @@ All that changes is who takes which units and when they are folded, so no rule o
 - Its records stay 2 s longer in the log. A fence closes it like any other, and the archive reads open chunks.
 - A distant keeper's fold takes up to twice the memory, and a failover can wait for that fold.
 
+On one machine the main job sent 30.0 messages for 1,000 operations, against 29.8 to 30.0 before. Under 220 clients with ticks of 972 it was 11.8, 12.2 and 13.2, against 11.7 to 11.9. The host was slow in the last two of those, and their build also had a trial of smaller slices.
+
 The stories are `ACrowdWritesLittleOverLongRoundTrips` and `OneFoldTakesManyEmptyChunks`. The other changes have only the trial's figures.

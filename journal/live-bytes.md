@@ -69,6 +69,11 @@ A shard of the main job has some 25 segments. Each further open one holds garbag
 
 The other target was memory of 1.35 times the live bytes at a fleet's size, with no more traffic than before. That takes about 11% of garbage, where the model moves 1.46 records a write for 0.78, or 1.15 with sorting. Keepers would receive about what they used to, and send half as much again. So the default stays at 22%.
 
+## Transfers in the tail
+
+Of the main job's slowest ticks, 38% ran beside a keeper's transfer. So a trial cut the largest slice from 2 MiB to 256 KiB, in three alternating runs on 32 cores. The p99 of gets was 2.8, 2.4 and 2.5 ms before, and 2.7, 2.4 and 2.5 with it.
+Keepers took 532 to 555 ns an operation in place of 374 to 413, and servers 12% more, so it was taken out. That build also had the changes for [crowds](crowds-of-writers.md). Eight times the rounds would explain the cost, but the two were not measured apart.
+
 ## An idle cluster
 
 Eight servers, two keepers and etcd at rest woke about 1,130 times a second, and took 50 ms of each second on a busy machine. The servers had 485 of those, etcd 470 and the keepers 175. A profile of the keepers is flat: no function of theirs has 4%.
