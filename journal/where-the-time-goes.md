@@ -60,3 +60,8 @@ Two smaller things showed. Keepers gave their shards away eight times for a link
 2. Taking a chunk must work for 1,800 writers over slow round trips.
 3. The log's transfer is most of a failover, and the rebuild is slow.
 4. CPU time, which binds on one machine, does not bind here.
+
+## After batches, one rule of admission, and cheaper chunks
+
+**The question.** Those changes were made on one machine, where messages are cheap. Do they end the failures above, do they gain or cost on the same machines as the old build, and how many bare messages can those machines carry? Does one wide group recover from a crash faster than four of ten?
+It takes a cluster of the same shape.
