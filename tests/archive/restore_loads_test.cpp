@@ -80,6 +80,12 @@ class Search {
     for (const uint32_t part : {0, 1}) restore(world, order, backup, part);
   }
 
+  static std::string command_of(const Order& order, uint8_t backup, uint32_t part) {
+    return fmt::format("restore{}{}{}{}", backup != 0 ? fmt::format(" BACKUP{}", backup) : "",
+                       order.archive ? " ARCHIVE" : "", order.finish ? " --finish" : "",
+                       order.in_parts() ? fmt::format(" --part {}/2", part + 1) : "");
+  }
+
   void restore(World world, const Order& order, uint8_t backup, uint32_t part) {
     Situation told = world.situation;
     twist_(told.loads);
@@ -90,9 +96,7 @@ class Search {
     }
     const Plan plan = plan_restore(told, order, files);
     if (!plan.load && !plan.has(Kind::kSettle) && !plan.has(Kind::kOpen)) return;
-    world.way += fmt::format("; restore{}{}{}{}", backup != 0 ? fmt::format(" BACKUP{}", backup) : "",
-                             order.archive ? " ARCHIVE" : "", order.finish ? " --finish" : "",
-                             order.in_parts() ? fmt::format(" --part {}/2", part + 1) : "");
+    world.way += "; " + command_of(order, backup, part);
     if (plan.load) world.situation.loads.begin(*plan.load);
     const bool was_shut = world.situation.stage == Stage::kAllLost;
     std::array<bool, kKeys.size()> is_kept{};
