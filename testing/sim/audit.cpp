@@ -129,6 +129,8 @@ bool accounts_for_every_extent(Cluster& cluster, const ClusterStatus& status) {
   uint64_t used_bytes = 0;
   for (const auto& [shard, view] : cluster.views()) {
     const ShardImage image(cluster, view);
+    // etcd may have yet to hear that a draft has replaced this home, whose tables are then out of date.
+    if (view.epoch < cluster.views_in_force().at(shard).epoch) return false;
     if (!image.is_working() || !view.retired.empty()) return false;
     used_bytes += used_extents(image).size() * image.geometry.extent_bytes;
   }
