@@ -23,6 +23,6 @@ The figure only starts rehashes that keys could have started. So the rules for f
 |---|---|---|
 | A full cluster | `Resizer::awaited_keys`, and a shard that is pressed ignores the figure. | `AnAnnouncementTakesNoRoomFromValues` |
 | A split | The share follows the shard's slice. | The profile `changes` |
-| A loss | An index with many lost slots doubles only if that fits. | The scripts of `tests/repros/backup` are too small to announce anything, unless they fill their cluster. |
+| A loss | An index with many lost slots doubles only if that fits. | None. Only a restore into an empty cluster was tried, with 1.5 million keys. |
 | No keeper or no etcd | The figure is in each view. `tune` needs etcd. | |
 | Programs of 0.4.0 | `find_fault` refuses the field at level 4. | `TakesTuningOfLevel5OnlyAtThatLevel` |

@@ -110,7 +110,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - The older rule of `hand_over_without_etcd` has no mutant.
 - No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
 - The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once.
-  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bugs/rehashes-starve-moves.md) has the cause.
+  - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bugs/rehashes-starve-moves.md) has the cause and the fix.
   - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.
   - The open `one-place-fills-its-whole-group` showed its bug in only two runs of four.
 - `versionless-put-is-seen` was traced to writes that share a record, and only the manual was changed.

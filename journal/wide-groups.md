@@ -47,14 +47,36 @@ In `ARebuildGetsItsReserve` every slice is late, and the rebuild takes 2% of the
 
 All of a shard's jobs used to wait for the slowest, so a review saw a rebuild run for only a third to a half of the time. It now goes on beside any step that began without it (`Lanes`), but not once a failover or a new view is waiting. That was not timed by itself.
 
+## Forty servers
+
+```sh
+benchmarks/busy_links.py --servers 40 --shards 40 --memory 1GiB --keys 1200000 --rate 100000 --clients 8 --mbit 60 \
+  --keepers 4 --keeper-mbit 500 --warmup 8 --before 8 --after 30 --code 8+2 --tune=--link-mbit=60
+```
+
+The runs had five cores of a machine with a load of 14 to 80, so the latencies are rough. Links were 43 to 48% used, cleaning had not settled, and about 42 MB were lost. Each row is one run of the new code, and none was a control. No request failed, and no answer was wrong.
+
+| layout | `--link-mbit` | memory over live bytes | messages for 1,000 | p99 before, ms | from 2 to 12 s | later | median and last shard whole, s | longest wait, s |
+|---|---|---|---|---|---|---|---|---|
+| Four groups at 8+1, beside another load | no | 1.74 | 160 | 48 | 495 | 57 | 17, 22 | 1.6 |
+| Four groups at 8+1 | no | 1.74 | 169 | 19 | 1,040 | 65 | 17, 22 | 4.1 |
+| One at 8+1 | yes | 1.74 | 171 | 15 | 92 | 19 | 10, 14 | 1.5 |
+| One at 8+2 | yes | 2.12 | 178 | 29 | 97 | 24 | 10, 17 | 1.6 |
+| One at 8+2 | no | 2.13 | 177 | 23 | 78 | 25 | 6, 12 | 1.7 |
+
+The p99s are medians of seconds. Nearly empty indexes inflate the memory, most of all at 8+2, which has three copies of each.
+
+**Both aims are missed.** They were a p99 under twice normal from 2 s on, and a rebuild four times as fast. The wide groups were whole 1.3 to 1.8 times as soon, and their p99 took 6 to 7 s to fall under 100 ms. With 40 shards the busiest survivor's share allows only 2.6 times, and so few bytes leave much of the time to the failovers. I did not trace the first seconds.
+The limit made the rebuild slower here, and the p99 no better. The reserve is for links that are fuller or faster than these, and only its story shows a gain. A larger comparison was lost, because I gave its runs too short a timeout. `crash-on-busy-links` was not run again, and stays open.
+
 ## The chance of loss
 
-By the formulas of the sizing page, with two crashes a year for each server and a rebuild of 7 minutes in a small group. A wide one is taken to rebuild three times as fast, and any `m+1` of its servers to share a set, which overstates its risk at 8+2.
+By the formulas of the sizing page, with two crashes a year for each server and a rebuild of 7 minutes in a small group. A wide one is taken to rebuild one and a half times as fast, and any `m+1` of its servers to share a set, which overstates its risk at 8+2.
 
 | 40 servers | years for one loss |
 |---|---|
 | Four groups at 8+1 | 52 |
-| One group at 8+1 | 36 |
-| One group at 8+2 | 110,000 |
+| One group at 8+1 | 18 |
+| One group at 8+2 | 27,000 |
 
 So `tessera size` plans a wide group only with two parity blocks or more. For five billion keys of 1,200 bytes on servers of 240 GiB, that takes 48 servers, where groups of ten at 8+1 take 50.
