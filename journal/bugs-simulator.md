@@ -154,6 +154,7 @@ The first was older than the changes that these seeds were run for. It had survi
 | A rack's crash was charged only for the server that was drawn, so a shard could lose `m + 1`. One of the 36 seeds on b23dc63 was this. | It is charged for all. |
 | The operator took a server that status did not list yet for drained. `tessera drain` never did. | It waits. |
 | The audit went by etcd's view when the home had a later one, whose commit etcd had lost. | It goes by the later. |
+| Seed 7000577 on `f4e56fcd` said that an extent was used twice. Drafts had replaced a home that was cut off, and etcd had yet to store them, so the count of extents read the old home's table. The extent was free, its segment had been cleaned, and the view in force passed every audit. | The count waits until etcd has the epoch in force. `TheClusterRestsOnAHomeThatEtcdDoesNotKnow` failed in 20 of 20 seeds without that. |
 
 ## The first seeds on format 2
 

@@ -2,6 +2,7 @@
 #include "keeper/failover/witnesses.h"
 #include "remote/peers.h"
 #include "remote/view_reader.h"
+#include "sim/audit.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -90,6 +91,29 @@ void the_index_grows_without_etcd(Stage& stage) {
          "status does not call for a recovery");
   stage.keeper().machine.resume();
   expect_etcd_to_catch_up(stage);
+}
+
+// The old home still shows the epoch that etcd has, and its table lists segments that have been freed since.
+void the_cluster_rests_on_a_home_that_etcd_does_not_know(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  lose_etcd(stage);
+  const ServerProcess& old_home = stage.home();
+  stage.hold(stage.keeper(), old_home);
+  const View& in_force = stage.views_in_force().at(ShardId{0});
+  stage.await("drafts replace the home",
+              [&] { return in_force.epoch > stage.view().epoch && in_force.active; });
+  stage.must_reach("segment cleaned");
+  for (int round = 0; round < 8; ++round) stage.put_some();
+  stage.world.run_for(10s);
+  expect(stage.image().is_working(), "the old home knows nothing of it");
+  stage.world.after(5s, [&stage, &old_home] {
+    stage.release(stage.keeper(), old_home);
+    stage.etcd.machine().resume();
+    stage.etcd.restart_leases();
+  });
+  await_rest(stage);
+  expect(stage.view().epoch == in_force.epoch, "the audit has waited for etcd");
 }
 
 // The keeper has yet to notice that etcd has failed.
@@ -472,6 +496,10 @@ std::vector<Story> draft_stories() {
        {.m = 2, .spare_voters = 1},
        {}},
       {"TheIndexGrowsWithoutEtcd", the_index_grows_without_etcd, {}, {}},
+      {"TheClusterRestsOnAHomeThatEtcdDoesNotKnow",
+       the_cluster_rests_on_a_home_that_etcd_does_not_know,
+       {.fold_age_ms = 200},
+       {}},
       {"AHolderOfBlocksDiesWithEtcd", a_holder_of_blocks_dies_with_etcd, {}, {}},
       {"TheHomeAndTheKeeperDieAfterTheIndexGrewWithoutEtcd",
        the_home_and_the_keeper_die_after_the_index_grew_without_etcd,
