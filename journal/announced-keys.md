@@ -11,6 +11,8 @@
 Each shard expects its share and an eighth more. It grows for as many of those as would fit if they were like its latest keys, so large values take the room back. Until they have come it does not grow ahead by their rate. Homes are spread first, while the copies are small.
 A restore raises the figure if the indexes are too small, and leaves it, since other parts may still be running. It edits only the spec that the views have, and does without if it cannot.
 
+`benchmarks/bulk_load.py --keys 5000000 --clients 20 --shards 2` made 140,000 keys a second on five cores, and 157,000 with `--announce`, which includes 5.4 s of growth. The load alone made 189,000. Keepers received 412 and 333 bytes a key, and the longest pause was 157 and 85 ms. Each is one run. That is less than the review's gain, and no larger load was tried.
+
 ## A load that was not announced
 
 With few homes, indexes could fill a home before any shard had its permit to move. An index that could not grow then refused puts as full (`rehashes-starve-moves`). It now does so only if the shard's capacity lacks the room, or its servers have no more copies than berths. Otherwise inserts wait for the moves, as they do for any rehash. My first rule asked whether a move was due already, and failed its own story: a home can fill before any keeper has raised `homes`.

@@ -1,4 +1,4 @@
-// Lets the indexes grow ahead of a restore, which then loads about twice as fast.
+// Lets the indexes grow ahead of a restore, which then need not wait for them.
 #pragma once
 
 #include "cli/open_loss.h"
