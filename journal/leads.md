@@ -103,7 +103,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.
 - No test of CI shows that the value which a sync reads counts against `max_in_flight_mib`. In one run, 300 syncs of 1 MiB under a limit of 8 MiB peaked at 19 MiB.
 - An independent test has only read `37cd895f`, `80946b00`, `ae59c557` and `4cd7fe50`, and none has seen `af0f1450` or `e99f378e`.
-- `LostPacketsAreNotTakenForOverload` fails 1 seed in 400: a client with 79 gets in flight is refused after a run of lost packets.
+- [The rule of admission](one-admission.md) fails more requests in a storm than the rules before it, and misses its p99 on starved cores.
 - Most stories have played only 50 seeds beyond CI's, so more that fail one seed in 100 are likely. `sim_test odds stories --from N` finds them.
 - The mutant `words_tear` has no story, and its hunt needs about 400 seeds.
 - With no keeper, `accept-loss` now stops before it stores an acceptance. So `accept-loss-stays-armed` and `lapsed-no-backup-stays-armed` no longer reach its lapse, which only two stories do.

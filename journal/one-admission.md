@@ -57,9 +57,18 @@ Draining was not kept, since its gain was within the noise. It did save a fifth 
 
 On links of 1,560 packets a second, 100 clients made keepers take servers for dead, under both rules.
 
-**The target is missed in its p99.** At twice the peak, more than the peak is done and no request fails, but the p99 is 0.33 s on links and 0.4 to 0.7 s on starved cores, against 0.3. The median is 60 to 130 ms. The likely
-cause on cores is the wait for a processor before a tick is even submitted, which was not traced. **Storms stay open**: they do more than before, and their tail is longer. A first batch is accepted whole, and 1,800 of them are seconds of work.
-The final rule has not run on a quiet machine.
+**The final rule**, beside the old ones, in three alternating runs on new clusters. The host had other tenants, and grew quieter from run to run. Most runs met a growth of the logs, and the peak was not measured.
+
+| load | the old rules | the allowance |
+|---|---|---|
+| 24 cores, and 230 clients offer 4,471 | 2,674, 1,611; 2,613, 1,460; 3,681, 1,342 | 3,288, 805; 3,981, 470; 4,232, 730 |
+| The same, and 500 clients offer 9,720 | 1,904, 3,557; 2,609, 2,684; 3,457, 2,181 | 2,812, 1,460; 3,386, 1,275; 4,056, 990 |
+| A storm of 1,800 clients on eight cores | 284, 2,572 failed; 411, 259; 450, 85 | 566, **26,954 failed**; 647, **6,581**; 782, **6,877** |
+
+**The target is missed in its p99.** At twice the peak or a little more, no accepted request fails and the median is under 150 ms. But the p99 is 0.33 s on links and 1 to 1.5 s on 24 starved cores, against 0.3. Writes are then 10% of what
+is done, and not 15. The likely cause of the tail is the wait for a processor, which was not traced.
+
+**Storms do more than before, and fail more.** That is a regression. A first batch is accepted whole, and 1,800 of them are seconds of work. The next trial should be a spare that shrinks when laps take seconds: with 64, one storm had 228 failures.
 
 ## Wrong guesses
 
@@ -85,4 +94,4 @@ The final rule has not run on a quiet machine.
 | Unknown outcomes, ids, order, intents, expiry, the archive, keepers, etcd, old programs and encryption | It only refuses, before a request has any effect, and it stores nothing. |
 
 `AnOverloadedHomeIsGivenARest`, `ATickThatComesInAGapKeepsItsDeadline`, `AFullBatchIsNotHeld` and `ASlowedClientTakesNoBurstOfWrites` tested the gap. Their promises are now those of `ALateHomeGetsFewerAndLargerMessages`,
-`AGetBehindALongStepKeepsItsDeadline`, `AFirstBatchIsAcceptedWhole` and `EveryServerIsOfferedTwiceWhatItCanTake`. The last bounds only the median. Its 90th percentile was 0.7 s before the batch path and 1.4 to 2.3 s with it, which was not traced.
+`AGetBehindALongStepKeepsItsDeadline`, `AFirstBatchIsAcceptedWhole` and `EveryServerIsOfferedTwiceWhatItCanTake`. `LostPacketsAreNotTakenForOverload` now passes 400 seeds of 400. `EveryServerIsOfferedTwiceWhatItCanTake` bounds only the median. Its 90th percentile was 0.7 s before the batch path and 1.4 to 2.3 s with it, which was not traced.
