@@ -42,8 +42,8 @@ These are steady loads of 12 to 45 s, in which refused requests were dropped. Ti
 
 ## What it shows
 
-**The machines mostly wait, and what they wait for is messages.** A byte lay in a server's send queue for 13 to 60 ms, and unread in its receive queue for 1 ms or less. Whatever the load, the fleet carried 360,000 to 710,000 messages a second. That ceiling was not measured apart from Tessera.
-So the rate is that ceiling over the messages that an operation takes. Placed keys in full ticks take 0.016, and then the links bind, within a fifth of the limit, although that mix is short of writes. Plain keys in small ticks take 0.58, since each tick visits 40 homes several times.
+**The machines mostly wait, and what they wait for is messages.** A byte lay in a server's send queue for 13 to 60 ms, and unread in its receive queue for 1 ms or less. Whatever the load, the fleet carried 360,000 to 710,000 messages a second.
+So the rate is about that many over the messages that an operation takes. Placed keys in full ticks take 0.016, and then the links bind, within a fifth of the limit, although that mix is short of writes. Plain keys in small ticks take 0.58, since each tick visits 40 homes several times.
 
 **The tail is slower machines,** and with plain keys one of them is everybody's. In the overload, 45 of 72 machines first failed on the same server, of which the host took half. Nothing refused requests for that server before they had waited for 10 s.
 
@@ -65,3 +65,49 @@ Two smaller things showed. Keepers gave their shards away eight times for a link
 
 **The question.** Those changes were made on one machine, where messages are cheap. Do they end the failures above, do they gain or cost on the same machines as the old build, and how many bare messages can those machines carry? Does one wide group recover from a crash faster than four of ten?
 It takes a cluster of the same shape.
+
+The machines were others, and had 72 million keys. The old build is `ce865931`, and the new one `191470a8` with `--link-mbit 4000`. Each figure is one run, and the new build ran first. No answer was wrong, and no write was lost.
+
+**Bare messages.** An echo of 400 bytes out and 2,000 back, on the same 72,000 connections, made 1.49 million a second. Tessera's most was 870,000, so messages cost it more than bare ones, but the network's ceiling is within a factor of two.
+
+Loads are of 36 million keys, so their limit is about 7 s. The rushes' limits are as above.
+
+| phase | build | half, 90%, last, s | servers: Tessera, stolen, idle, % | clients: the same | a byte waits to leave a server: median, worst, ms | stolen from the last three, % |
+|---|---|---|---|---|---|---|
+| Load plain keys, by 1,800 clients | new | **56 of 72 machines gave up** | | | | |
+| The same by 288 | old | 34, 35, 75 | 4, 7, 64 | 11, 3, 65 | 13, 79 | 19, 34, 55 |
+| | new, over what the failed load had left | 52, 55, 68 | 3, 12, 67 | 8, 5, 74 | 18, 126 | 26, 24, 28 |
+| Placed keys, by 288 | old | 20, 29, 41 | 4, 8, 66 | 11, 4, 66 | 14, 67 | 6, 20, 55 |
+| | new | 21, 26, 38 | 4, 7, 65 | 11, 5, 65 | 14, 51 | 37, 43, 44 |
+| | new, one group at 8+2 | 42, 49, 69, and some began 10 s late | 4, 6, 69 | 8, 3, 72 | 11, 102 | 15, 39, 37 |
+| A rush of 105 million, placed | new | 9.2, 13.3, 15.5, and 0.5% were never issued | 6, 6, 68 | 18, 4, 55 | 35, 239 | 22, 4, 64 |
+| A rush of 35 million, plain | new | 11.1, 12.2, 13.5, and 0.4% were never issued | 6, 9, 60 | 30, 5, 41 | 42, 503 | 8, 52, 56 |
+
+| keys | offered, millions | build | done | writes among them | median, ms | p99 of gets and writes, ms | messages for 1,000 | failed or unknown |
+|---|---|---|---|---|---|---|---|---|
+| plain | 2 | old | 1.4 | 15% | 222 | 1,166, 2,785 | 618 | 4,226 |
+| | | new | **1.9** | 15% | 203 | 526, 961 | 431 | **0** |
+| plain | 35 | old | 7.2 | 11% | 411 | 7,516, 10,066 | 65 | 1,690,850 |
+| | | new | **10.5** | 8% | 350 | 776, 1,778 | 38 | **4,730** |
+| placed | 35 | old | 23.8 | 9% | 170 | 520, 1,971 | 14 | 0 |
+| | | new | 22.1 | 6% | 136 | 432, 1,225 | 16 | **327,704** |
+
+The old build's machines began its placed run far apart, and had only 3 s in common, which flatters its rate and spared it a common start. The new build's failures there were all in the warm-up, and mostly named one server. They are untraced, and fit [the storms that the new rule serves worse](one-admission.md).
+
+A home then lost power under 15 million placed operations a second, with the new build.
+
+| layout | shards' pauses, s | of the longest, the log's transfer | the median machine's p99 before, and its worst second, ms | failed or unknown | the rebuild |
+|---|---|---|---|---|---|
+| Four groups at 8+1 | 1.2, 2.5, 6.0, **7.7** | 92% | about 300, and 633 | 8,279 | Ten of 20 shards were whole after 85 s, of which the last 40 had no load. |
+| One group at 8+2 | 2.4, 2.5, 2.8, 3.7, 5.0, **11.6** | 88% | about 450, and 2,768 | 96,866 | No shard was whole after 55 s. |
+
+**So the wide group did not help here, and broke the promise of 10 s.** Both pauses are worse than the first run's 3.0 s. The old build's crash was not repeated on these machines, so it is not known whether the code or the machines made that difference.
+Keepers with long round trips now fold more at a time, which may leave more in a log. Several shards also copy their logs to the same new standby at once.
+
+## What stands in the way
+
+1. **A failover copies the log over busy links.** That is now the worst thing measured, and a failover that copies nothing is the cure.
+2. **Rebuilds get far less than their reserve,** which would be 50 MB/s from each server. That is untraced. Round trips of 50 ms and more are the suspect, since keepers' cores and links were mostly idle in the first run.
+3. **Plain keys take too many messages.** Their rush takes ten times its limit, and that of placed keys under four times. Fewer homes were not tried, since the links of so few could not carry the load.
+4. **Overload starves writes,** and a crowd of loaders still fills the logs.
+5. The tail is mostly machines that their hosts starve. Game servers cannot hand their work to others, so nothing was built for that.

@@ -23,9 +23,9 @@ dpkg-deb --extract package/tessera_*.deb root
 [[ $(dpkg-deb --field package/libtessera_*.deb Depends) == *libisal2* ]]
 [[ $(ldd "$usr/bin/tessera") == *"libtessera.so.0 => $usr/"* ]]
 
-# The library exports the functions of the header, and nothing else.
+# The library exports the functions of the C headers, and nothing else.
 diff <(nm --dynamic --defined-only --just-symbols "$usr/lib/libtessera.so" | sort) \
-  <(grep '^TESSERA_API' "$usr/include/tessera/tessera.h" | grep -Po 'tessera_\w+(?=\()' | sort)
+  <(grep -h '^TESSERA_API' "$usr"/include/tessera/*.h | grep -Po 'tessera_\w+(?=\()' | sort)
 
 # Every link in the manual leads to a file of the package.
 for page in "$usr"/share/doc/tessera/{README.md,CHANGELOG.md,docs/*.md}; do
