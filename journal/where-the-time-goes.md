@@ -98,7 +98,7 @@ A home then lost power under 15 million placed operations a second, with the new
 
 | layout | shards' pauses, s | of the longest, the log's transfer | the median machine's p99 before, and its worst second, ms | failed or unknown | the rebuild |
 |---|---|---|---|---|---|
-| Four groups at 8+1 | 1.2, 2.5, 6.0, **7.7** | 92% | about 300, and 633 | 8,279 | Ten of 20 shards were whole after 85 s, of which the last 40 had no load. |
+| Four groups at 8+1 | 1.2, 2.5, 6.0, **7.7** | 92% | about 300, and 633 | 8,279 | Ten of 20 shards were whole after 85 s, of which the last 35 had no load. |
 | One group at 8+2 | 2.4, 2.5, 2.8, 3.7, 5.0, **11.6** | 88% | about 450, and 2,768 | 96,866 | No shard was whole after 55 s. |
 
 **So the wide group did not help here, and broke the promise of 10 s.** Both pauses are worse than the first run's 3.0 s. The old build's crash was not repeated on these machines, so it is not known whether the code or the machines made that difference.
