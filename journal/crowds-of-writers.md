@@ -33,7 +33,9 @@ The next rows add to the four in bold. There the reach doubles only if a write h
 | A distant keeper takes all that waits, up to 32 MiB | 2, 6.6 | 0, 4.7 | 0, 5.7 |
 | **The same up to 64 MiB, and a third of the log** | 0, 2.4 | 0, 1.8 | 0, 5.7 |
 
-With the last, asking for dead frames cost nothing, so it stays. A keeper is distant if its poll's round trip took over 20 ms.
+With the last, asking for dead frames cost nothing, so it stays. A keeper is distant if its home's quickest recent reply took over 20 ms.
+
+The trials went by the latest round trip, which includes the keeper's own delay. A starved keeper then took itself for distant and made larger folds, and [bursts of inserts](bugs/burst-of-inserts-is-late.md) failed twice as often. With turns of up to 160 ms, 37 seeds of 150 failed before these changes, 76 with them, and 36 with the quickest reply. So a near keeper whose home is only sometimes slow keeps the smaller folds. The tables were not measured again.
 
 ## A load that never lets up
 
