@@ -27,6 +27,31 @@ const IndexMap::Part& fullest_part(const IndexMap& index) {
   return *std::ranges::min_element(index.parts(), {}, &IndexPart::scale);
 }
 
+// A view lists each copy's extents, and has up to twice the usual copies during a failover or a move. This is
+// how many extents a copy may have if that view is still to fit the servers' directories.
+uint64_t most_listed_extents(View view) {
+  const Geometry& geometry = view.geometry();
+  const uint64_t copies = 2 * (uint64_t{geometry.m} + 1);
+  view.copies.assign(copies, {});
+  view.retired.clear();
+  view.read_from.clear();
+  view.former_voters = view.voters;
+  view.index_parts.clear();  // They take up to a sixth. See PartSize.
+  const uint64_t taken = publishable(view).size() + (geometry.view_bytes / 6);
+  const uint64_t room = Directory(geometry).room_for_view();
+  return (room - std::min(room, taken)) / copies / sizeof(uint32_t);
+}
+
+// Of a copy whose index has been laid out afresh with so many slots.
+uint64_t extents_with(const View& view, uint64_t slots) {
+  const Geometry& geometry = view.geometry();
+  const PartSize part(geometry, slots);
+  const CopyLayout now(view);
+  return now.extents() - now.index().extents() +
+         (divide_up(slots, part.tables * part.table_slots) *
+          divide_up(part.slots, slots_that_fit(geometry.extent_bytes, slots)));
+}
+
 }  // namespace
 
 void Resizer::ask_for_growth(uint32_t position) {
@@ -96,9 +121,13 @@ uint64_t Resizer::awaited_keys() const {
   // double.
   const bool may_grow = budget_.has_room_with_homes(view.spec.tuning.homes) &&
                         (!has_many_lost_slots() || budget_.has_room_for(0, 2 * least_scale(view)));
-  return most_that(
-      [&](uint64_t keys) { return budget_.has_room_for(sizing_.bytes_until(keys), slots_for(view, keys)); },
-      may_grow ? announced : std::min(announced, most_keys(view)));
+  const uint64_t most_extents = most_listed_extents(view);
+  const auto fit = [&](uint64_t keys) {
+    const uint64_t slots = slots_for(view, keys);
+    return (extents_with(view, slots) <= most_extents || TESSERA_MUTANT(announcement_fills_the_view)) &&
+           budget_.has_room_for(sizing_.bytes_until(keys), slots);
+  };
+  return most_that(fit, may_grow ? announced : std::min(announced, most_keys(view)));
 }
 
 std::optional<IndexSizing::Wish> Resizer::find_wish() const {

@@ -75,6 +75,20 @@ void an_announcement_takes_no_room_from_values(Stage& stage) {
   expect(count >= usual * 9 / 10, fmt::format("{} values fit, and not just {}", usual, count));
 }
 
+// The servers have room for these keys. But the failover's view lists the two dropped copies beside three.
+void an_announcement_leaves_room_for_a_failover(Stage& stage) {
+  stage.put_some(12, 8);
+  announce(stage, 11'000);
+  stage.await("the index grows", [&] { return stage.view().slots() >= 2000; });
+  stage.world.run_for(2s);
+  stage.await_whole();
+  const Epoch epoch = stage.view().epoch;
+  stage.standby().kill();
+  stage.home().kill();
+  stage.world.run_for(2s);
+  expect(stage.view().epoch > epoch && stage.view().active, "the shard serves again");
+}
+
 // Their chunk was open when the keeper last looked at the log.
 void keys_change_just_before_the_pause(Stage& stage) {
   put_keys(stage, 0, 20);
@@ -427,6 +441,10 @@ std::vector<Story> index_stories() {
        an_announced_load_needs_no_rehash,
        {.fold_age_ms = 10, .extent_bytes = 64 * kKiB, .region_bytes = 4 * kMiB},
        {"announcement_unheard"}},
+      {"AnAnnouncementLeavesRoomForAFailover",
+       an_announcement_leaves_room_for_a_failover,
+       {.k = 1, .m = 2, .servers = 7, .fold_age_ms = 10, .max_segments = 256, .region_bytes = 3 * kMiB},
+       {"announcement_fills_the_view"}},
       {"AnAnnouncementCanBeWithdrawn", an_announcement_can_be_withdrawn, kFolding, {}},
       {"AnAnnouncementTakesNoRoomFromValues",
        an_announcement_takes_no_room_from_values,
