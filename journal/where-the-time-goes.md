@@ -102,7 +102,7 @@ A home then lost power under 15 million placed operations a second, with the new
 | One group at 8+2 | 2.4, 2.5, 2.8, 3.7, 5.0, **11.6** | 88% | about 450, and 2,768 | 96,866 | No shard was whole after 55 s. |
 
 **So the wide group did not help here, and broke the promise of 10 s.** Both pauses are worse than the first run's 3.0 s. The old build's crash was not repeated on these machines, so it is not known whether the code or the machines made that difference.
-Keepers with long round trips now fold more at a time, which may leave more in a log. Several shards also copy their logs to the same new standby at once.
+In that build keepers with long round trips folded more at a time, which may have left more in a log. They have since gone by their quickest reply, so that would no longer happen on these machines. Several shards also copy their logs to the same new standby at once.
 
 ## What stands in the way
 
