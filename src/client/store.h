@@ -83,6 +83,8 @@ class Store {
   std::optional<int64_t> time_ms();
   // An estimate of the latest that this time may be, to which a caller can add a lifetime.
   int64_t latest_time_ms();
+  // How far that is ahead of the Env's now().
+  Duration time_ahead();
 
  private:
   class Impl;

@@ -228,10 +228,10 @@ tessera_stats Driver::stats() const {
   return stats;
 }
 
-int64_t Driver::time_ms() {
-  int64_t time = loop_.wall_ms();
-  if (usable() && open_state_.status == TESSERA_OK) guarded([&] { time = store_->latest_time_ms(); });
-  return time;
+Duration Driver::time_ahead() {
+  std::optional<Duration> ahead;
+  if (usable() && open_state_.status == TESSERA_OK) guarded([&] { ahead = store_->time_ahead(); });
+  return ahead ? *ahead : loop_.wall_offset();
 }
 
 }  // namespace tessera::library

@@ -87,10 +87,8 @@ class Driver {
   Tickets& keep_results(uint64_t room) noexcept;
 
   tessera_stats stats() const;
-  int64_t time_ms();
-  Duration time_ahead() {
-    return loop_.offset_of([this] { return time_ms(); });
-  }
+  int64_t time_ms() { return (now().time_since_epoch() + time_ahead()) / 1ms; }
+  Duration time_ahead();
 
  private:
   bool usable() const { return store_.has_value() && !broken_; }

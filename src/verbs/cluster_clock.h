@@ -61,6 +61,7 @@ class ClusterClock {
   // end the life of a key or of a request id.
   int64_t unix_ms(Time at) const { return time_at(estimate(), at).earliest_ms; }
   int64_t latest_unix_ms(Time at) const { return time_at(estimate(), at).latest_ms; }
+  Duration latest_offset() const { return estimate().most; }
   // Whether that estimate goes back to a time on which most machines agreed.
   bool has_ever_agreed() const {
     if (!has_ever_agreed_) estimate();
@@ -95,9 +96,7 @@ class ClusterClock {
   static ClusterTime time_at(Range offset, Time at) {
     return {(at.time_since_epoch() + offset.least) / 1ms, (at.time_since_epoch() + offset.most) / 1ms};
   }
-  Duration own_offset() const {
-    return env_.offset_of([this] { return env_.wall_ms(); });
-  }
+  Duration own_offset() const { return env_.wall_offset(); }
   enum class Among : uint8_t { kAllServers, kThoseHeard };
   Count count(Time since, Among among) const;
   void note_change();

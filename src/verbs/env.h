@@ -121,6 +121,8 @@ class Env {
   virtual Time now() = 0;
   // Unix time. It may jump, and differs between machines.
   virtual int64_t wall_ms() = 0;
+  // The same, as finely as it can be read.
+  virtual Duration wall_time() { return wall_ms() * 1ms; }
   // The same for all processes that share a wall clock, or 0 if that is unknown.
   virtual uint64_t machine_id() { return 0; }
   // Unpredictable in a real Env, because handshakes use it.
@@ -128,15 +130,14 @@ class Env {
   // `address` is "host:port". Never blocks.
   virtual std::unique_ptr<Stream> connect(const std::string& address, StreamEvents& events) = 0;
 
-  // How far a clock in whole milliseconds is ahead of now(). A reading is repeated if the thread lost its
+  // How far the wall clock is ahead of now(). A reading is repeated if the thread lost its
   // processor in between, since the pause would pass for a difference of the clocks.
-  template <class Clock>
-  Duration offset_of(Clock clock_ms) {
+  Duration wall_offset() {
     Duration offset{};
     Duration least_doubt = Duration::max();
     for (int tries = 0; tries < 8 && least_doubt > 100us; ++tries) {
       const Time before = now();
-      const Duration shown = clock_ms() * 1ms;
+      const Duration shown = wall_time();
       if (const Duration doubt = now() - before; doubt < least_doubt) {
         least_doubt = doubt;
         offset = shown - before.time_since_epoch();

@@ -129,6 +129,15 @@ TEST_F(EventLoop, BlamesItselfWhenItHasNoDescriptorToDialWith) {
   EXPECT_EQ(failure_of(end), StreamError::kNoDescriptors);
 }
 
+// An offset that varied with the instant of its reading would let the cluster's time step back, and a key's
+// time to live exceed the life that it was given.
+TEST_F(EventLoop, KnowsTheWallClockMoreFinelyThanAMillisecond) {
+  std::set<Duration> offsets;
+  const Time end = loop.now() + 5ms;
+  while (loop.now() < end || offsets.empty()) offsets.insert(loop.wall_offset());
+  EXPECT_LT(*offsets.rbegin() - *offsets.begin(), 500us);
+}
+
 TEST_F(EventLoop, LeavesClosedStandardDescriptorsAlone) {
   const Descriptor saved(::dup(STDIN_FILENO));
   ::close(STDIN_FILENO);
