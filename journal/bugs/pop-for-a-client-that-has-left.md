@@ -10,4 +10,6 @@
 
 **Cost.** A client that closes only its sending side, 100 ms or more after its pop, may be told of a timeout although there is an element.
 
+[pop-of-a-hasty-client](pop-of-a-hasty-client.md) has since replaced this fix.
+
 **Test.** `StalledPops.TakeNothingOnceTheirClientHasLeft`. The pause is a race, and has no test.

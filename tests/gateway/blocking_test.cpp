@@ -20,26 +20,45 @@ class BlockingPops : public TwoGateways {
   }
 };
 
-TEST(StalledPops, TakeNothingOnceTheirClientHasLeft) {
+// The stall stands for a failover. The push comes through another gateway, which knows nothing of the pop.
+void expect_no_pop_after_a_close(const std::string& pop, const std::string& push, bool closes_at_once) {
+  SCOPED_TRACE(pop);
   const InProcess gateway{{.timeout_ms = 60'000}};
+  const InProcess second{{.timeout_ms = 60'000}};
   RawClient leaver = gateway.connect();
-  ASSERT_EQ(leaver("RPUSH jobs 1"), integer(1));
   store::stall_writes_of("jobs");
-  leaver.send("BLPOP jobs 0\r\n");
+  closes_at_once ? leaver.send_and_close_own_side(pop + "\r\n") : leaver.send(pop + "\r\n");
   ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
   store::stall_writes_of(std::nullopt);
-  std::this_thread::sleep_for(300ms);  // One that closes its side at once still wants its element.
-  leaver.close_own_side();
+  if (!closes_at_once) leaver.close_own_side();
   ASSERT_TRUE(support::eventually([&] { return leaver.is_heard(); }));
-  // Each has a thread of its own.
-  std::array others{gateway.connect(), gateway.connect(), gateway.connect()};
-  for (RawClient& other : others) ASSERT_EQ(other("PING"), "+PONG\r\n");
+  RawClient pusher = second.connect();
+  ASSERT_EQ(pusher(push), integer(1));
   store::release_writes();
-  EXPECT_EQ(leaver.reply(), kNothing);
+  EXPECT_THAT(leaver.reply(), is_error("ERR not applied"));
+  EXPECT_EQ(pusher("EXISTS jobs"), integer(1));
+  EXPECT_EQ(pusher("EXISTS moved"), integer(0));
+}
 
-  RawClient job = gateway.connect();
-  job.send_and_close_own_side("BLPOP jobs 0\r\n");
-  EXPECT_EQ(job.reply(), encode({"jobs", "1"}));
+TEST(StalledPops, TakeNothingOnceTheirClientHasLeft) {
+  for (const bool at_once : {true, false}) {
+    expect_no_pop_after_a_close("BLPOP jobs 0", "RPUSH jobs 1", at_once);
+    expect_no_pop_after_a_close("BLMOVE jobs moved LEFT LEFT 0", "RPUSH jobs 1", at_once);
+    expect_no_pop_after_a_close("BZPOPMIN jobs 0", "ZADD jobs 1 a", at_once);
+  }
+}
+
+TEST(HalfClosedClients, AreNeverToldThatAFullQueueIsEmptyAndMayPopWithoutBlocking) {
+  const InProcess gateway{{.timeout_ms = 60'000}};
+  const auto ask = [&](const std::string& line) {
+    RawClient job = gateway.connect();
+    job.send_and_close_own_side(line + "\r\n");
+    return job.reply();
+  };
+  EXPECT_EQ(ask("BLPOP jobs 0"), kNothing);
+  ASSERT_EQ(ask("RPUSH jobs 1"), integer(1));
+  EXPECT_THAT(ask("BLPOP none jobs 0"), is_error("ERR not applied"));
+  EXPECT_EQ(ask("LPOP jobs"), bulk("1"));
 }
 
 TEST_F(BlockingPops, EachKindWaitsForAPushThroughAnotherGateway) {

@@ -1,6 +1,7 @@
 // Takes every command through the rules of the ledger. A new command needs a row here.
 #include <set>
 
+#include "gateway/blocking/commands.h"
 #include "gateway/in_process.h"
 #include "gateway/script/cache.h"
 #include "gateway/unruly_store.h"
@@ -288,7 +289,12 @@ void abandon_and_write(const Example& example, char letter) {
   trial.let_the_threads_run();
   EXPECT_EQ(store::overtakings(), 0) << letter;
   store::release_writes();
-  EXPECT_THAT(first.reply(), testing::Not(is_error("")));
+  const std::string& line = example.lines.back();
+  if (blocks(*find_command(line.substr(0, line.find(' '))))) {
+    EXPECT_THAT(first.reply(), is_error("ERR not applied: a blocking pop"));
+  } else {
+    EXPECT_THAT(first.reply(), testing::Not(is_error("")));
+  }
   EXPECT_EQ(later.reply(), kOk);
   EXPECT_EQ(trial.state_of(letter), bulk("later"));
 }

@@ -40,7 +40,6 @@ Task<bool> Blocker::wait(const Command& command, const Wish& wish, Time began) {
   while (!has_given_up_) {
     if (const std::optional<size_t> source = member.call()) {
       wake_.soon();
-      session_.guard.look_if_due(backend_.env().now());  // After a pause, a close may still be unread.
       const bool has_replied =
           co_await attempt(command, *source == 0 ? wish.for_first_source() : OwnedArgs(wish.args));
       member.report(has_replied ? PopLines::Luck::kFoundOne : PopLines::Luck::kFoundNone);

@@ -17,7 +17,7 @@ class Blocker {
   Task<> pop(const Command& command, Args args);
   // Nothing of it is in the store.
   bool is_waiting() const { return is_waiting_; }
-  // Its client may have gone, and would then lose the element. From now on each pop has only its first try.
+  // Its client may have gone, or the gateway stops. From now on each pop has only its first try.
   void give_up();
 
  private:

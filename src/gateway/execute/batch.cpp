@@ -9,6 +9,8 @@ namespace {
 
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
+constexpr const char* kPopAfterClose =
+    "ERR not applied: a blocking pop takes nothing once its client has closed its side of the connection";
 
 // The library counts none of what a function writes. It copies that into steps and intents, and reads and
 // writes those again to tidy up, which goes on beside the connection's next transaction.
@@ -151,10 +153,7 @@ tessera_action Batch::run(Cells::Items items) {
   if (form_ == Form::kExec) session_->scripts.begin_run();
   replies_.clear();
   posts_.keep_first(0);
-  // A blocking pop may have waited out a failover, and what it took for a client that has gone would be lost.
-  const bool pops_for_nobody = (session_->quitting || session_->guard.client_timed_out()) &&
-                               form_ == Form::kWhole && blocks(*footprint_.parts()[0].call.command);
-  is_aborted_ = pops_for_nobody || has_lost_watch(items);
+  is_aborted_ = has_lost_watch(items);
   if (is_aborted_) {
     Reply(replies_, session_->protocol).null_array();
     return TESSERA_KEEP;
@@ -164,6 +163,7 @@ tessera_action Batch::run(Cells::Items items) {
   try {
     run_commands(items);
     if (way_ == Way::kFunction) store(items);
+    if (pops_for_nobody()) throw Overrun(kPopAfterClose);
   } catch (const Shortage& shortage) {
     return give_up(TESSERA_UNAVAILABLE, shortage);
   } catch (const Overrun& overrun) {
@@ -181,6 +181,13 @@ bool Batch::has_lost_watch(Cells::Items items) const {
     if (version != footprint_.watched_versions()[i] || version == tessera_version{}) return true;
   }
   return false;
+}
+
+// A try can wait out a failover, and a client that has gone looks like one that has only ended its sending.
+// The socket is asked after the keys were read, so what is taken was there before the close.
+bool Batch::pops_for_nobody() const {
+  return changed_key_ && form_ == Form::kWhole && blocks(*footprint_.parts()[0].call.command) &&
+         session_->guard.client_has_closed();
 }
 
 void Batch::run_commands(Cells::Items items) {

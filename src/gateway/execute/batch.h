@@ -73,6 +73,7 @@ class Batch {
   bool make_blind(std::span<tessera_request> steps) const;
   tessera_action run(Cells::Items items);
   bool has_lost_watch(Cells::Items items) const;
+  bool pops_for_nobody() const;
   void run_commands(Cells::Items items);
   void store(Cells::Items items);
   void run_on_answer(const tessera_result& result);

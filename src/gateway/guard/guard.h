@@ -101,6 +101,8 @@ class Guard {
   // Whether it has begun a pipeline that must not apply twice.
   bool may_be_resent() const { return resends_.is_open(); }
   bool client_timed_out() const { return presence_.timed_out(); }
+  // At least its sending side. It asks the kernel, so the close may still be unread.
+  bool client_has_closed() const;
   // Whether the commands that have not begun must be shed, unless they have a request id or use no key.
   bool refuses_the_rest() const;
   // The connection has answered all that its client has sent.

@@ -31,6 +31,11 @@ Guard::Guard(Env& env, GuardMemory& memory, Guarded& connection, Timer& wake, co
                      }),
       resends_(memory.open_, memory.abandoned_, memory.doubtful_) {}
 
+bool Guard::client_has_closed() const {
+  const ClientSocket* socket = view().socket;
+  return socket == nullptr || socket->state().closed;
+}
+
 void Guard::before_read(Time at) {
   presence_.awaits_reading() && !view().owes_client ? look_at_client(at) : look_if_due(at);
 }
