@@ -16,7 +16,7 @@
 | option | outcome |
 |---|---|
 | `--finish` compares or rewrites every value | It is right with no record, but one machine then does all the work again. It cannot be done while keys serve. It is kept for when the record proves nothing. |
-| A bare `--finish` always needs a flag | It does not find a forgotten part. |
+| A bare `--finish` always needs a flag | It does not find a forgotten part. It now needs one where the record shows no whole backup. |
 | The record is a key in the store | It would share the data's fate, but needs a name that no user has, in a shard that may be lost. |
 | **One note in etcd** | Chosen. Notes were rejected before, because one from before a power cut can be old. This one is written after the loss, and names it. |
 
@@ -29,11 +29,31 @@
 - After a loss of everything the archive alone is refused too once a backup was begun, and otherwise deletes every other key. It used to open the cluster with whatever an earlier try had left.
 - A backup passes the archive by itself only if both are of one cluster, whose terms order them with no clock. A backup at one instant now holds its cluster's id for that. Otherwise the operator says `--newer`. `--allow-older` had answered that question, but is also given for a missing copy, and then chose silently.
 
-`restore_loads_test.cpp` runs every series of restores of two backups, with two losses and a stop after any write. Six twists of the record must each fail it.
+`restore_loads_test.cpp` runs every series of restores of two backups, with two losses and a stop after any write. etcd may lose the record at any point. Four twists of the record must each fail it.
+
+## A record that is lost
+
+The first rules took an empty record to mean that no backup was begun. With etcd wiped between a part and a bare `--finish`, 30 of 50 keys became absent (`finish-passes-a-part-that-etcd-forgot`). Parts that 0.4.0 runs leave no record either.
+
+| option | outcome |
+|---|---|
+| `accept-loss` and the cold start write an empty record, and only a missing one refuses | It would keep the bare `--finish` of an operator with no backup. But a copy of etcd from before the parts has that record too, and so has a cluster whose parts 0.4.0 ran. |
+| Look for keys that the archive lacks | It was the stand-in after a loss of everything. It cannot work while keys serve, and misses parts that left every key to the archive. It is deleted. |
+| **`--finish` needs a whole backup on record, a backup's name, or `--without-backup`** | Chosen. The record's silence is no longer evidence, which also made its memory of earlier losses needless. |
+
+The price is one more flag for an operator who gives keys up. The bare command of 0.4.0's manual is then refused, changes nothing, and names the flag.
+The first refusal told the operator to restore the whole backup again. While keys serve, that would bring back what was sold since the parts, so it asks only for what is left.
+
+## `--newer backup` against the files
+
+The flag was meant for files that only dates can order, but it also overrode the passes of one cluster, and a synced write was lost (`newer-backup-overrides-the-files`). For files of one cluster it is now refused unless the backup is ahead in every shard.
+Refusing only where the archive has a later term, or a later pass of the same term, was the first idea. But an old copy of etcd can set terms back. Nobody is stuck, since `--without-archive` loads the same values and says what it gives up.
+`--newer archive` is still obeyed, because it loses no synced write.
 
 ## What is left
 
-- If etcd loses the note in the middle of a restore, `BACKUP --finish` writes everything, which is right. A bare `--finish` then has only the earlier guess, and none while keys serve. Commands of 0.4.0 leave no note.
+- A copy of etcd from between the end of one backup's parts and the start of another's shows the first as whole and alone. If etcd goes back to it before `--finish`, the second's values stay, and its missing parts go unnoticed. This is from reading.
+- For a scan, a backup of 0.4.0 or one of another cluster, `--newer` is the operator's word, which nothing can check.
 - A restore of another backup that is still running during `--finish` is not fenced.
 - While keys serve, `--keep-existing` keeps the values of a wrong backup, which clients may have seen.
 

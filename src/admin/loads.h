@@ -1,5 +1,6 @@
 // The record of what restores have loaded since a loss. A restore notes its load before its first write and
-// after its last, so no later command has to guess from the cluster's keys what came before it.
+// after its last, so no later command has to guess from the cluster's keys what came before it. etcd can
+// lose the record, so its silence never shows that nothing was loaded.
 #pragma once
 
 #include "format/archiving.h"
@@ -21,12 +22,10 @@ struct Loads {
   Load last;                   // Its `loss` is 0 if none has begun.
   std::vector<uint32_t> done;  // Its parts that have ended, from 0.
   bool follows_others = false;
-  bool had_a_backup = false;
 
   void begin(const Load& load) {
     if (load == last) return;
-    *this = {
-        .last = load, .follows_others = last.loss != 0, .had_a_backup = had_a_backup || load.backup != 0};
+    *this = {.last = load, .follows_others = last.loss != 0};
   }
   // If another load has begun meanwhile, this one may have written over it.
   void end(const Load& load, uint32_t part) {
@@ -39,7 +38,7 @@ struct Loads {
     return has_begun_a_backup(loss) && done.size() == last.parts;
   }
 
-  void fields(auto& io) { io(last, done, follows_others, had_a_backup); }
+  void fields(auto& io) { io(last, done, follows_others); }
 };
 
 }  // namespace tessera::recovery

@@ -10,7 +10,8 @@ using Manner = Step::Manner;
 
 const Prefixes kEveryKey{""};
 
-Plan refuse(std::string why) { return {{TESSERA_INVALID, "nothing was restored. " + std::move(why)}}; }
+Verdict refusal(std::string why) { return {TESSERA_INVALID, "nothing was restored. " + std::move(why)}; }
+Plan refuse(std::string why) { return {refusal(std::move(why))}; }
 
 Manner manner_of(const Order& order) { return order.overwrite ? Manner::kAll : Manner::kAbsentOrLost; }
 
@@ -94,15 +95,19 @@ bool holds_just(const Situation& situation, const Files& files, const Prefixes& 
 
 // Whatever the cluster holds is from an earlier try, and is replaced.
 Plan plan_for_all(const Situation& situation, const Order& order, const Files& files) {
-  const bool is_told = order.newer != Newer::kUntold;
-  const bool backup_is_newer =
-      is_told ? order.newer == Newer::kBackup : lead_of_backup(order, files) == Lead::kAll;
+  const bool backup_leads = lead_of_backup(order, files) == Lead::kAll;
   // Only the terms of one cluster order two files with no clock, and a wrong guess would lose synced writes.
-  if (backup_is_newer && order.archive && !files.are_of_one_cluster && !is_told) {
+  if (backup_leads && order.archive && !files.are_of_one_cluster && order.newer == Newer::kUntold) {
     return refuse(
         "The backup has a later date than the archive, but a clock may have been wrong. Say which is to give "
         "the archived keys, with `--newer archive` or `--newer backup`");
   }
+  if (!backup_leads && files.are_of_one_cluster && order.newer == Newer::kBackup) {
+    return refuse(
+        "The files show that the backup is not ahead of the archive in every shard, so it may lack synced "
+        "writes. Leave --newer out. To give those writes up, pass --without-archive in place of --archive");
+  }
+  const bool backup_is_newer = order.newer == Newer::kUntold ? backup_leads : order.newer == Newer::kBackup;
   const bool takes_archive = order.archive && !backup_is_newer;
   const Prefixes whole = takes_archive ? files.archived.value_or(Prefixes()) : Prefixes();
   // Either etcd is older than the archive, or the prefix was dropped and a backup may be newer.
@@ -111,8 +116,8 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
   if (!order.backup && !order.finish && !is_listed && !situation.others_are_absent) {
     return refuse(
         "etcd does not list all the prefixes of this archive. Restore it together with a backup, as in "
-        "`tessera restore BACKUP --archive ARCHIVER`, or with `tessera restore --finish --archive ARCHIVER` "
-        "if there is none");
+        "`tessera restore BACKUP --archive ARCHIVER`, or with `tessera restore --finish --without-backup "
+        "--archive ARCHIVER` if there is none");
   }
 
   Plan plan;
@@ -167,29 +172,42 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
 }
 
 // A command that names no backup lets no key be absent that an earlier one had yet to load. Nor does it open
-// the cluster with keys that it cannot check.
-std::optional<std::string> find_unfinished_backup(const Situation& situation, const Order& order,
-                                                  const Plan& plan) {
-  if (order.backup || order.without_backup) return std::nullopt;
+// the cluster with keys that it cannot check. Parts may have run of which the record knows nothing, so
+// --finish needs it to show a whole backup.
+Verdict check_for_unfinished_backup(const Situation& situation, const Order& order, bool settles) {
+  if (order.backup || order.without_backup) return {};
   const Loads& loads = situation.loads;
-  const bool has_begun = loads.has_begun_a_backup(situation.loss);
-  const bool is_owed = has_begun || (order.finish && loads.had_a_backup);
-  if (situation.stage == Stage::kAllLost) {
-    if (!is_owed && !situation.holds_other_keys) return std::nullopt;
-    return "An earlier restore has begun with a backup, so name that here too. After parts, that is `tessera "
-           "restore BACKUP --finish`. To delete its keys, pass --without-backup";
+  const bool is_shut = situation.stage == Stage::kAllLost;
+  if (!loads.has_begun_a_backup(situation.loss)) {
+    if (!order.finish) return {};
+    // While keys serve, a part that is run again brings back those that have been deleted since.
+    return refusal(fmt::format(
+        "etcd has no record of a backup's restore since the last loss, so keys that a backup has might "
+        "become "
+        "absent. {}, pass --without-backup",
+        is_shut
+            ? "Name it, as in `tessera restore BACKUP --finish`. If there is none"
+            : "Restore with --keep-existing what has not been restored. If nothing is left, or there is no "
+              "backup"));
   }
-  if (!is_owed || !plan.has(Kind::kSettle) || loads.has_a_whole_backup(situation.loss)) return std::nullopt;
+  if (is_shut) {
+    return refusal(
+        "An earlier restore has begun with a backup, so name that here too. After parts, that is "
+        "`tessera restore BACKUP --finish`. To delete its keys, pass --without-backup");
+  }
+  if (!settles || loads.has_a_whole_backup(situation.loss)) return {};
   std::vector<std::string> missing;
-  for (uint32_t part = 0; has_begun && loads.last.parts > 1 && part < loads.last.parts; ++part) {
+  for (uint32_t part = 0; loads.last.parts > 1 && part < loads.last.parts; ++part) {
     if (std::ranges::count(loads.done, part) == 0)
       missing.push_back(fmt::format("{}/{}", part + 1, loads.last.parts));
   }
-  return fmt::format(
-      "{}. Restore that with --keep-existing. To let its keys be absent, pass --without-backup",
-      missing.empty()
-          ? "A backup's restore has begun, and has not ended since the last loss"
-          : fmt::format("The backup that was last begun lacks part {}", fmt::join(missing, ", ")));
+  const std::string lack =
+      missing.empty() ? "A backup's restore has begun, and has not ended"
+                      : fmt::format("The backup that was last begun lacks part {}", fmt::join(missing, ", "));
+  return refusal(
+      lack +
+      ". Restore that with --keep-existing. If it had ended before etcd lost data, or to let its keys "
+      "be absent, pass --without-backup");
 }
 
 std::optional<Load> load_of(const Situation& situation, const Order& order, const Files& files,
@@ -242,7 +260,7 @@ Verdict check_order(const Situation& situation, const Order& order) {
             "nothing was changed, because an archive may have later writes. Name each of its copies with "
             "--archive. If there is none, or to give its keys up, pass --without-archive"};
   }
-  return {};
+  return check_for_unfinished_backup(situation, order, order.finish);
 }
 
 Plan plan_restore(const Situation& situation, const Order& order, const Files& files) {
@@ -258,7 +276,9 @@ Plan plan_restore(const Situation& situation, const Order& order, const Files& f
   if (awaits_archive(situation) || (situation.stage == Stage::kRefilled && (order.backup || order.finish))) {
     Plan plan = (situation.stage == Stage::kAllLost ? plan_for_all : plan_for_some)(situation, order, files);
     if (plan.verdict.status != TESSERA_OK) return plan;
-    if (const auto unfinished = find_unfinished_backup(situation, order, plan)) return refuse(*unfinished);
+    if (Verdict verdict = check_for_unfinished_backup(situation, order, plan.has(Kind::kSettle));
+        verdict.status != TESSERA_OK)
+      return {std::move(verdict)};
     plan.load = load_of(situation, order, files, plan);
     return plan;
   }

@@ -28,7 +28,6 @@ struct Situation {
   Prefixes listed;                 // That the spec archives.
   std::optional<Prefixes> refill;  // See Spec::refill. It can be of an earlier loss that is still open.
   bool others_are_absent = false;  // See OtherKeys.
-  bool holds_other_keys = false;   // Beyond the archive's. It stands in for `loads` if etcd has lost those.
   bool has_had_a_loss = false;
   bool is_made_for_restore = false;  // See Spec::starts_lost.
 };
@@ -42,7 +41,7 @@ struct Order {
   bool archive = false;
   bool finish = false;  // No further restore follows. With a backup, its parts have come first.
   bool without_archive = false;
-  bool without_backup = false;  // Although one has been begun.
+  bool without_backup = false;  // There is none, or the one that was begun is given up.
   uint32_t parts = 1;
   bool chooses = false;  // It names keys or prefixes.
   bool overwrite = false;

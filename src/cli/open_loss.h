@@ -32,6 +32,6 @@ bool awaits_archive(const ClusterStatus& status, const Spec& spec);
 
 constexpr const char* kOthersAwaitBackup =
     "The keys that the archive lacks answer \"lost\" until you restore a backup with --keep-existing, or "
-    "give them up with `tessera restore --finish`";
+    "give them up with `tessera restore --finish --without-backup`";
 
 }  // namespace tessera::cli

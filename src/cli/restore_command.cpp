@@ -119,7 +119,6 @@ class Restoration {
     require(check_order(situation_, order()));
     require_a_choice_for_existing_keys();
     const recovery::Files files = read_files();
-    situation_.holds_other_keys = holds_other_keys(files);
     const recovery::Plan plan = plan_restore(situation_, order(), files);
     require(plan.verdict);
     carry_out(plan, files);
@@ -156,18 +155,6 @@ class Restoration {
                     "the cluster already has keys, so nothing was restored. Pass --overwrite to "
                     "replace those that the file also has, or --keep-existing to leave them");
     }
-  }
-
-  bool holds_other_keys(const recovery::Files& files) const {
-    if (situation_.stage != Stage::kAllLost || !flags_.finish || backup_ != nullptr || flags_.without_backup)
-      return false;
-    const Prefixes archived = files.archived.value_or(Prefixes());
-    bool has_found = false;
-    sweep(settings_for(Step::Manner::kUnseen, config_.client, loss_), "", Sweep::kAllKeys, [&](Bytes key) {
-      has_found = has_found || !has_prefix(archived, key);
-      return false;
-    });
-    return has_found;
   }
 
   recovery::Files read_files() {
@@ -347,9 +334,10 @@ void tessera::cli::add_restore_command(CLI::App& app) {
       ->allow_extra_args(false)
       ->excludes("--without-archive", "--check");
   command.add_flag("--without-backup", flags->without_backup,
-                   "After a loss, give up a backup whose restore has been begun");
+                   "After a loss, do without a backup, even if its restore has been begun");
   command
-      .add_option("--newer", flags->newer, "After a loss of every key, which source gives the archived keys")
+      .add_option("--newer", flags->newer,
+                  "After a loss of every key, which is newer, if the files cannot tell")
       ->check(CLI::IsMember({"backup", "archive"}))
       ->needs("--archive");
   command.add_option("--key", flags->keys, "Restore only this key")
@@ -366,8 +354,8 @@ void tessera::cli::add_restore_command(CLI::App& app) {
       ->excludes("--prefix", "--part");
   command
       .add_flag("--finish", flags->finish,
-                "End a loss after a restore in parts, or with no backup. The keys that are still lost become "
-                "absent")
+                "End a loss after a restore in parts, or with --without-backup. The keys that are still lost "
+                "become absent")
       ->excludes(check)
       ->excludes("--part", "--key", "--prefix", "--all");
 }

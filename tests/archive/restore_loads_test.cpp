@@ -1,5 +1,6 @@
 // Runs every short series of restores of two backups, whole or in parts, with or without the archive, of
-// which each may stop after any write. It follows one archived key and one other key in each of two parts.
+// which each may stop after any write, and after which etcd may lose the record. It follows one archived key
+// and one other key in each of two parts.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -45,6 +46,10 @@ class Search {
         reach({.situation = lost_again(world, stage),
                .has_written_a_backup = world.has_written_a_backup,
                .way = world.way + "; a second loss"});
+      World forgetful = world;
+      forgetful.situation.loads = {};
+      forgetful.way += "; etcd loses the record";
+      reach(forgetful);
       for (const uint8_t backup : {0, 1, 2}) {
         for (const bool archive : {false, true}) restore_in_every_way(world, backup, archive);
       }
@@ -160,10 +165,8 @@ TEST(RestoreLoads, NoSeriesOfRestoresEndsWithAWrongValueOrAnAbsentKey) {
 
 TEST(RestoreLoads, ThePlanNeedsEachPartOfTheRecord) {
   const std::vector<std::tuple<Stage, Twist, std::string>> twists{
-      {Stage::kAllLost, [](Loads& loads) { loads = {}; }, "is absent"},
-      {Stage::kSomeLost, [](Loads& loads) { loads = {}; }, "is absent"},
+      {Stage::kSomeLost, [](Loads& loads) { loads.last.loss = 2; }, "is absent"},
       {Stage::kSomeLost, [](Loads& loads) { loads.done.resize(loads.last.parts); }, "is absent"},
-      {Stage::kSomeLost, [](Loads& loads) { loads.had_a_backup = false; }, "is absent"},
       {Stage::kAllLost, [](Loads& loads) { loads.last.backup = std::min<uint64_t>(loads.last.backup, 1); },
        "not named"},
       {Stage::kAllLost,

@@ -162,6 +162,7 @@ class Search {
                         .archive = bit(1),
                         .finish = bit(2),
                         .without_archive = !has_archive,
+                        .without_backup = bit(2) && !bit(0),
                         .parts = bit(3) ? 2U : 1U,
                         .chooses = bit(4),
                         .keep_existing = true,
@@ -334,6 +335,25 @@ TEST(RestorePlan, TakesABackupForNewerOnlyIfItIsAheadInEveryShard) {
   EXPECT_TRUE(
       takes_archive({.backup = {{first, 5, 101}, {second, 5, 201}},
                      .archive = {{{2, 1, ShardId{0}}, 5, 100}, {{2, 1, ShardId{2}}, 5, 150}, archive[1]}}));
+}
+
+TEST(RestorePlan, TakesNoWordForTheBackupAgainstTheFiles) {
+  const HashSlice first{2, 0, ShardId{0}};
+  const HashSlice second{2, 0, ShardId{1}};
+  const auto told = [&](std::vector<archiver::Reach> backup) {
+    return plan_for_both(Stage::kAllLost,
+                         {.backup = std::move(backup), .archive = {{first, 5, 100}, {second, 5, 200}}}, true,
+                         Newer::kBackup);
+  };
+  const auto refusal = testing::HasSubstr("may lack synced writes");
+  EXPECT_THAT(told({{first, 5, 99}, {second, 5, 199}}).verdict.message, refusal);
+  EXPECT_THAT(told({{first, 5, 300}, {second, 5, 199}}).verdict.message, refusal);
+  EXPECT_THAT(told({{first, 4, 900}, {second, 4, 900}}).verdict.message, refusal);
+  // An old copy of etcd may have set the terms back.
+  EXPECT_THAT(told({{first, 6, 9}, {second, 6, 9}}).verdict.message, refusal);
+  const Plan ahead = told({{first, 5, 101}, {second, 5, 201}});
+  EXPECT_TRUE(ahead.has(Kind::kSettle));
+  EXPECT_FALSE(ahead.has(Kind::kLoadArchive));
 }
 
 TEST(RestorePlan, AsksBeforeItRefillsAShardFromAnArchiveThatIsOlderThanTheBackup) {

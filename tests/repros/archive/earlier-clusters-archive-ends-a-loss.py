@@ -23,7 +23,7 @@ with Archived(shards=2) as cluster:
     cluster.must("put", "inventory:ann", "stick", "--sync")
     earlier = folders()
     cluster.lose_etcd_too()
-    cluster.must("restore", "--finish", *beside(earlier))
+    cluster.must("restore", "--finish", "--without-backup", *beside(earlier))
     cluster.archive("inventory:")
     cluster.must("put", "inventory:ann", "sword", "--sync")
     cluster.kill(*ARCHIVERS)

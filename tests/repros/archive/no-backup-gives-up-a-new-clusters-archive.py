@@ -18,7 +18,7 @@ with Archived(shards=2) as cluster:
     until(lambda: cluster.run("accept-loss").stdout.count(b"until a restore") == 2, 30, "the shards are made")
     if not CONTROL:
         cluster.run("accept-loss", "--yes", "--no-backup")
-    restore = cluster.run("restore", "--finish", *beside())
+    restore = cluster.run("restore", "--finish", "--without-backup", *beside())
     got = cluster.run("get", "inventory:ann")
 verdict(
     got.stdout == b"sword",

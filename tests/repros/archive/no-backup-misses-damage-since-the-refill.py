@@ -30,7 +30,9 @@ with Archived(shards=1) as cluster:
             os.pwrite(holder.memory, bytes(range(1, 17)), at - home.base + holder.base)
     cluster.run("scrub")
     until(lambda: b"records are gone" in cluster.run("accept-loss").stdout, 20, "the loss is seen")
-    cluster.must(*(("restore", "--finish") if CONTROL else ("accept-loss", "--yes", "--no-backup")))
+    cluster.must(
+        *(("restore", "--finish", "--without-backup") if CONTROL else ("accept-loss", "--yes", "--no-backup"))
+    )
     cluster.run("accept-loss", "--yes")
     cluster.run("restore", *ARCHIVERS.values(), "--keep-existing")
     got = cluster.run("get", "sword")

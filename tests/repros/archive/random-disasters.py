@@ -90,7 +90,7 @@ class Operator:
     def restore_all(self) -> None:
         archive = beside(self.copies())
         if not self.backup.exists():
-            self.restore("--finish", *archive)
+            self.restore("--finish", "--without-backup", *archive)
         elif self.dice.random() < 0.7:
             self.restore(self.backup, *archive)
         else:
@@ -102,7 +102,8 @@ class Operator:
         self.restore(*[self.backup] * ("BACKUP --finish" in said), "--finish", *archive)
 
     def restore_the_other_keys(self) -> None:
-        self.restore(*([self.backup, "--keep-existing"] if self.backup.exists() else ["--finish"]))
+        words = [self.backup, "--keep-existing"] if self.backup.exists() else ["--finish", "--without-backup"]
+        self.restore(*words)
 
     def accept_loss(self) -> bool:
         """Returns whether there was one."""

@@ -17,7 +17,7 @@ isolate()
 with ByHand(shards=1, for_restore=True) as cluster:
     for node in cluster.keepers:
         cluster.processes[node].send_signal(signal.SIGSTOP)
-    words = cluster.command("restore", "--finish", "--without-archive")
+    words = cluster.command("restore", "--finish", "--without-backup", "--without-archive")
     restore = cluster.spawn(*words, stderr=subprocess.PIPE)
     assert b"keepers" in restore.stderr.readline()
     if not CONTROL:

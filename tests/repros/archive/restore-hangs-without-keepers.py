@@ -18,7 +18,7 @@ isolate()
 with ByHand(shards=1, for_restore=True) as cluster:
     if not CONTROL:
         cluster.kill(*cluster.keepers)
-    restore = cluster.start("restore", "--finish", "--without-archive")
+    restore = cluster.start("restore", "--finish", "--without-backup", "--without-archive")
     time.sleep(3)
     assert CONTROL or restore.poll() is None
     restore.send_signal(signal.SIGTERM)

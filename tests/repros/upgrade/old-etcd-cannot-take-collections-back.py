@@ -31,7 +31,7 @@ with Archived(shards=2) as cluster:
     if (upgraded := cluster.run("upgrade", timeout_s=60)).returncode:
         verdict(False, f"the upgrade is refused: {upgraded.stderr!r}")
     # An archiver may have completed the cold start by now.
-    print(cluster.run("restore", "--finish", *beside()).stderr.decode())
+    print(cluster.run("restore", "--finish", "--without-backup", *beside()).stderr.decode())
     until(lambda: cluster.run("get", "inventory:bob").returncode == 0, 60, "the keys are back")
     sword = Resp(cluster.gateway(threads=1))("HGET", "inventory:ann", "sword")
 verdict(sword == b"1", f"the synced sword is {sword!r}")
