@@ -151,6 +151,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Which folder an archiver may write to](archivers-folder.md)
 - [One restore decides by the files](one-restore.md)
 - [A restore goes by a record of what was loaded](record-of-loads.md)
+- [Undeclared keys wait for a backup](undeclared-keys-wait.md)
 
 ## The gateway
 

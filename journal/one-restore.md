@@ -63,7 +63,7 @@ Whether the keys that are not archived wait for a backup was inferred from a not
 | Have a new keeper turn the old note into a choice | The keepers, archivers and commands of 0.4.0 could not read the spec for the rest of the roll. |
 | Delete the note from the keepers, and read only what 0.4.0 has left | A first backup between the roll and the choice would be forgotten, which 0.4.0 did not do. A new `tessera backup` could write the note itself, but an old one does not, and a backup needs no etcd. |
 
-So a cluster of 0.4.0 stays undeclared until its operator chooses, and goes by the note as before. The keepers' 60 lines for it can go once a release demands the choice of every cluster. `recover-etcd` cannot get the choice back from the servers, and so makes the keys wait. An old copy of etcd has the choice of its time, as it has every other setting.
+So a cluster of 0.4.0 stays undeclared until its operator chooses, and went by the note as before, until [undeclared keys were made to wait](undeclared-keys-wait.md). The keepers' 60 lines for it can go once a release demands the choice of every cluster. `recover-etcd` cannot get the choice back from the servers, and so makes the keys wait. An old copy of etcd has the choice of its time, as it has every other setting.
 
 ## The test
 

@@ -57,8 +57,4 @@ Refusing only where the archive has a later term, or a later pass of the same te
 - A restore of another backup that is still running during `--finish` is not fenced.
 - While keys serve, `--keep-existing` keeps the values of a wrong backup, which clients may have seen.
 
-## The undeclared choice
-
-A cluster that 0.4.0 began to archive forgets its first backup if etcd and every archiver are out from then until a power cut. Only the backup's own file is on a disk then, so a cold start cannot know.
-Refusing that backup would lose more than the bug does. Letting all undeclared keys wait would stop games that take no backups, which 0.4.0 brought back with no operator.
-So `tessera upgrade` now demands the choice, and the time before it stays open as `undeclared-cluster-forgets-a-backup`.
+[Undeclared keys wait](undeclared-keys-wait.md) ends the other case that was open here.

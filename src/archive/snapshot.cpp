@@ -75,7 +75,6 @@ class Reading {
         admit_older("", fmt::format("the files of shards {} may have older values than were lost", shards));
       if (result_.time_ms < wish_.dropped_at_ms)
         admit_older("", "the copies are from before an archiver was dropped, so later writes may be missing");
-      result_.was_backed_up = was_backed_up_;
       result_.warnings.insert(result_.warnings.end(), troubles_.begin(), troubles_.end());
       return std::move(result_);
     }
@@ -136,8 +135,6 @@ class Reading {
   }
 
   void add_copy(const NamedDisk& disk) {
-    was_backed_up_ |=
-        std::ranges::count(disk.disk->list(folder_of(cluster_id_)), backed_up_name(cluster_id_)) != 0;
     const Line line = is_past() ? read_line(*disk.disk, cluster_id_, wish_.until_ms).value_or(Line())
                                 : require_line(*disk.disk, cluster_id_);
     if (line.shards.empty()) {
@@ -284,7 +281,6 @@ class Reading {
   const ForEach& for_each_;
   std::vector<Copy> copies_;
   Line best_;
-  bool was_backed_up_ = false;
   std::mutex mutex_;
   std::set<std::string> troubles_;
   Snapshot result_;

@@ -47,7 +47,6 @@ struct Snapshot {
   std::vector<std::string> warnings;  // Why copies were passed over.
   uint64_t time_ms = 0;
   std::vector<Reach> reaches;                            // Of every shard, even in a part of a backup.
-  bool was_backed_up = false;                            // One of the disks says so of the cluster.
   std::map<uint32_t, std::optional<Prefixes>> prefixes;  // Of the shards' bases, by their hashes.
   Archiving archiving;                                   // Of a backup's cluster.
   uint64_t cluster_id = 0;                               // Of a backup's cluster too, if it tells.

@@ -37,7 +37,6 @@ class Origin {
   // What the cluster archived when this backup was taken. A scan does not say.
   Archiving archiving() const { return snapshot_ ? snapshot_->snapshot().archiving : Archiving(); }
   // Whether an archive knows of a backup of its cluster.
-  bool knows_of_backup() const { return snapshot_ && snapshot_->snapshot().was_backed_up; }
   std::optional<Prefixes> whole_prefixes(const std::vector<Prefixes>& guesses) const {
     return snapshot_.value().snapshot().whole_prefixes(guesses);
   }

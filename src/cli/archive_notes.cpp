@@ -60,16 +60,6 @@ uint64_t archiver_dropped_at(Admin& admin) {
   return time_ms == 0 || !admin.spec().archiving.archivers.empty() ? time_ms : UINT64_MAX;
 }
 
-OtherKeys other_keys_of(Admin& admin, bool archive_has_note) {
-  const Spec spec = admin.spec();
-  // With no archiver listed, the cluster may be new, or etcd older than the archive.
-  if (spec.archiving.archivers.empty()) return OtherKeys::kAwaitBackup;
-  if (spec.other_keys != OtherKeys::kUndeclared) return spec.other_keys;
-  return archive_has_note || !admin.read_note(backed_up_key(spec.geometry.cluster_id)).empty()
-             ? OtherKeys::kAwaitBackup
-             : OtherKeys::kAbsent;
-}
-
 void let_undeclared_keys_await_backup(Admin& admin) {
   const Spec spec = admin.spec();
   if (spec.other_keys == OtherKeys::kUndeclared && !spec.archiving.archivers.empty())

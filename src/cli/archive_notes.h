@@ -13,10 +13,7 @@ void note_change_heard(Admin& admin, uint64_t time_ms);  // By every keeper.
 // In the cluster's Unix milliseconds, or 0. Once all have been dropped, it is later than any copy.
 uint64_t archiver_dropped_at(Admin& admin);
 
-// The spec's choice. If it has none, they await a backup once keepers have noted one, in etcd or in the
-// archive.
-OtherKeys other_keys_of(Admin& admin, bool archive_has_note = false);
-// Keeps a spec with no choice from letting the keys that are not archived be absent.
+// Keeps an archiver of 0.4.0 from letting the keys that are not archived be absent.
 void let_undeclared_keys_await_backup(Admin& admin);
 
 // Those of losses that have ended are left out.

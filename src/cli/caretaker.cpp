@@ -205,10 +205,9 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
       },
       {.limit = backup::kPatience});
   const OpenLoss open = await_open_loss(admin.config());
-  recovery::Situation situation = situation_of(open, &admin);
+  const recovery::Situation situation = situation_of(open, &admin);
   if (open.number != loss || situation.stage != recovery::Stage::kAllLost)
     throw std::runtime_error("an operator has taken over");
-  situation.others_are_absent = other_keys_of(admin, source.snapshot().was_backed_up) == OtherKeys::kAbsent;
   const recovery::Plan plan =
       plan_restore(situation,
                    {.archive = true,

@@ -92,8 +92,14 @@ recovery::Situation situation_of(const OpenLoss& loss, Admin* admin) {
           .loads = admin != nullptr ? read_loads(*admin) : recovery::Loads(),
           .listed = spec.archiving.prefixes,
           .refill = spec.refill.loss != 0 ? std::optional(spec.refill.prefixes) : std::nullopt,
+          .others_are_absent = others_are_absent(spec),
           .has_had_a_loss = loss.last_number != 0,
           .is_made_for_restore = spec.starts_lost != 0};
+}
+
+// With no archiver listed, the cluster may be new, or etcd older than the archive.
+bool others_are_absent(const Spec& spec) {
+  return spec.other_keys == OtherKeys::kAbsent && !spec.archiving.archivers.empty();
 }
 
 void open_refilled(Admin& admin, const Refill& done) {

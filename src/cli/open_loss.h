@@ -18,9 +18,11 @@ struct OpenLoss {
 
 // Its keys take a restore's writes only once their keepers have given them up, which this waits for.
 OpenLoss await_open_loss(const Config& config);
-// With `admin` it also goes by what etcd has and the keepers have yet to act on. It leaves
-// `others_are_absent` unset.
+// With `admin` it also goes by what etcd has and the keepers have yet to act on.
 recovery::Situation situation_of(const OpenLoss& loss, Admin* admin);
+
+// Whether the keys that are not archived need no backup. Only the operator's choice shows that.
+bool others_are_absent(const Spec& spec);
 
 // The archive's keys with those prefixes are back, and serve from here on.
 void open_refilled(Admin& admin, const Refill& done);

@@ -175,8 +175,6 @@ class Restoration {
     archive_->verify(wish_for_archive(), {}, flags_.threads);
     files.archive = archive_->reaches();
     files.archived = archive_->whole_prefixes(guesses);
-    situation_.others_are_absent =
-        admin_ && cli::other_keys_of(*admin_, archive_->knows_of_backup()) == OtherKeys::kAbsent;
     return files;
   }
 

@@ -42,7 +42,7 @@ void upgrade(const Options& options) {
     list(old);
     if (!old.none() && !options.force)
       fail(kNotApplied, "restart those programs with this release, or fence them with --force");
-    // Until then a cold start goes by a note of the first backup, which an outage can keep from being stored.
+    // Until then they await a backup, which a game that takes none should not learn from a power cut.
     if (spec.other_keys == OtherKeys::kUndeclared && !spec.archiving.archivers.empty() &&
         !covers(spec.archiving.prefixes, {""})) {
       fail(kNotApplied,

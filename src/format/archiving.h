@@ -52,7 +52,7 @@ struct Archiving {
 
 // What the keys that are not archived are once the archive alone has been restored, as by a cold start.
 enum class OtherKeys : uint8_t {
-  kUndeclared,  // In a cluster that 0.4.0 began to archive, they await a backup if that release noted one.
+  kUndeclared,  // In a cluster that 0.4.0 began to archive. They await a backup, since there may be one.
   kAbsent,
   kAwaitBackup,
 };

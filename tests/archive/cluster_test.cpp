@@ -8,6 +8,7 @@
 #include <regex>
 #include <thread>
 
+#include "archive/file.h"
 #include "cli/admin.h"
 #include "support/local_cluster.h"
 #include "tessera/tessera.hpp"
@@ -165,34 +166,36 @@ TEST(Archive, ServesItsKeysAfterPowerCutsWhileThoseOfABackupAreLost) {
   EXPECT_TRUE(client.get("match").absent());
 }
 
-// So it is in a cluster that 0.4.0 has set up.
-TEST(Archive, WithNoChoiceForOtherKeysLetsThemAwaitABackupOnceThereIsOne) {
+// So it is in a cluster that 0.4.0 has set up. A backup that was taken while etcd and the archiver were out
+// would have left their disks just as they are here.
+TEST(Archive, WithNoChoiceForOtherKeysLetsThemAwaitABackup) {
   const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
   cluster.start("archiver-0");
   std::string error;
+  uint64_t cluster_id = 0;
   cli::Admin(load_config(cluster.config(), error).value()).edit([&](Spec& spec) {
+    cluster_id = spec.geometry.cluster_id;
     spec.archiving = {{cluster.address("archiver-0")}, {"item:"}};
     return Failure();
   });
-  const auto answer_after_a_cut = [&](bool backs_up) {
-    // The second returns once the keepers have reported, by when their views list the streams.
-    for (int times = 0; times < 2; ++times) {
-      EXPECT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
-                  exits_with(0));
-    }
-    EXPECT_THAT(cluster.tessera({"put", "profile", "old"}), exits_with(0));
-    // Only the archiver's disk hears of it.
-    if (backs_up) {
-      cluster.stop("etcd");
-      EXPECT_THAT(cluster.tessera({"backup", cluster.dir() / "backup"}), exits_with(0));
-    }
-    EXPECT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
-    for (const std::string& node : kill_all_at_once(cluster)) cluster.start(node);
-    EXPECT_TRUE(support::eventually([&] { return cluster.tessera({"get", "item:kept"}).out == "new"; }));
-    return cluster.tessera({"get", "profile"});
-  };
-  EXPECT_THAT(answer_after_a_cut(false), exits_with(1));
-  EXPECT_THAT(answer_after_a_cut(true).err, HasSubstr("restore"));
+  // The second returns once the keepers have reported, by when their views list the streams.
+  for (int times = 0; times < 2; ++times) {
+    ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+                exits_with(0));
+  }
+  ASSERT_THAT(cluster.tessera({"put", "profile", "old"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
+  for (const std::string& node : kill_all_at_once(cluster)) cluster.start(node);
+  ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"get", "item:kept"}).out == "new"; }));
+  ASSERT_THAT(cluster.tessera({"get", "profile"}).err, HasSubstr("restore"));
+  EXPECT_THAT(cluster.tessera({"restore", "--finish"}).err, HasSubstr("--without-backup"));
+  ASSERT_THAT(cluster.tessera({"restore", "--finish", "--without-backup"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"get", "profile"}), exits_with(1));
+
+  // An archiver of 0.4.0 still goes by this note, during a roll or after a roll back.
+  ASSERT_THAT(cluster.tessera({"backup", cluster.dir() / "backup"}), exits_with(0));
+  const fs::path note = cluster.dir() / "archive/archiver-0" / archiver::backed_up_name(cluster_id);
+  EXPECT_TRUE(support::eventually([&] { return fs::exists(note); }));
 }
 
 TEST(Archive, ThatHasFallenBehindIsNotLoadedAtASecondPowerCut) {
