@@ -5,6 +5,7 @@
 // - an update's or a transaction's function is shown the heads of collections, and may set an item's
 //   `reserved_type`
 // - a put's `delta` is its value's type
+// - a transaction with a `delta` is brief, and has so many ms to prepare (client/transaction/brief.h)
 // - a scan with values gives the heads, and its result's `value` has a byte for each entry's type
 #pragma once
 
@@ -21,6 +22,11 @@ constexpr bool wants_values(const tessera_request& request) {
 constexpr tessera_request allow_hidden(tessera_request request) {
   request.with_values = kOwnMark | (wants_values(request) ? 1 : 0);
   return request;
+}
+
+constexpr tessera_request make_brief(tessera_request transaction, int64_t prepare_ms) {
+  transaction.delta = prepare_ms;
+  return allow_hidden(transaction);
 }
 
 // A get of a collection fails, so that no user takes its head for a string. The head is its value even so.

@@ -87,10 +87,10 @@ Connection::~Connection() {
 
 Guarded::View Connection::view() {
   return {.socket = socket_ ? &*socket_ : nullptr,
-          .input = in_.bytes(),
+          .input = in_.bytes().substr(run_.bytes()),
           .last_arrival = last_arrival_,
           .last_sent = last_sent_,
-          .unanswered_writes = window_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
+          .unanswered_writes = window_.unanswered_writes() + run_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
           .answered = answered(),
           .flushed = out_.empty(),
           .owes_client = owes_client(),
@@ -226,7 +226,7 @@ void Connection::pump() {
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
   guard_.after_turn();
-  held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
+  held_.set(out_.held_bytes() + window_.held_bytes() + run_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
             guard_.held_bytes() + ledger_.held_bytes() + session_.outbox.held_bytes() +
             session_.subscriptions.held_bytes());
   session_.subscriptions.note_sent();
@@ -299,7 +299,9 @@ void Connection::end_sending() {
 
 void Connection::start_commands() {
   uint64_t started = 0;
-  starved_ = is_next_ = false;
+  starved_ = false;
+  is_next_ = run_.is_under_way() && !end_run();
+  if (is_next_) return;
   while (!session_.quitting || window_.in_mid_command()) {
     const bool begun = window_.in_mid_command();
     const bool sheds = !begun && shedding();
@@ -322,18 +324,38 @@ void Connection::start_commands() {
       is_next_ = !refusing && !blocked;
       break;
     }
-    end_turn();
-    guard_.note_next();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
-    in_.drop(step.bytes);
-    input_full_ = false;
-    parser_.next();
-    resolved_ = nullptr;
+    run_.note_taken();
+    pass(step.bytes);
   }
   if (!is_next_) end_turn();
   if (started == 0) return;
   session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
   stuck_since_.reset();
+}
+
+// Goes on to the command behind so much of the input.
+void Connection::pass(size_t bytes) {
+  end_turn();
+  guard_.note_next();
+  in_.drop(bytes);
+  input_full_ = false;
+  parser_.next();
+  resolved_ = nullptr;
+}
+
+// A client that may have gone, and one that is about to be cut off, start one command at a time.
+bool Connection::may_begin_run(const Envelope& envelope) const {
+  return answered() && !envelope.id && !session_.multi.open && !end_of_input_ && !has_noted_close_ && !stopped_at_;
+}
+
+bool Connection::end_run() {
+  const std::optional<Run::Answered> answered = run_.end();
+  if (!answered || answered->commands == 0) return answered.has_value();
+  session_.shared.commands.fetch_add(answered->commands, std::memory_order_relaxed);
+  stuck_since_.reset();
+  pass(answered->bytes);
+  return true;
 }
 
 // A command that only prepares later ones is not, because those may turn out to have a request id.
@@ -427,6 +449,8 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (session_.starting.fingerprint.writes && answered()) ledger_.take_place();
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
+  if (verdict == Guard::Verdict::kRun && pipelined && may_begin_run(envelope) && run_.begin(in_.bytes()))
+    return false;
   const bool taken =
       verdict == Guard::Verdict::kRepeat ? refuse(Guard::kRepeatError, envelope) : start(command, envelope);
   if (taken || window_.in_mid_command()) guard_.note_taken(session_.starting, verdict);

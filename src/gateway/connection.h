@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/client_socket.h"
+#include "gateway/execute/run.h"
 #include "gateway/execute/window.h"
 #include "gateway/guard/guard.h"
 #include "gateway/resp/buffer.h"
@@ -42,6 +43,10 @@ class Connection final : StreamEvents, Guarded {
   void end_sending();
   void pump();
   void start_commands();
+  bool may_begin_run(const Envelope& envelope) const;
+  // Returns false while it is under way.
+  bool end_run();
+  void pass(size_t bytes);
   bool is_up_to_the_guard(const Envelope& envelope) const;
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
@@ -64,7 +69,7 @@ class Connection final : StreamEvents, Guarded {
   bool answered() const { return idle() && refused_ == 0; }
   bool owes_client() const { return !answered() || !out_.empty() || (!in_.empty() && !session_.quitting); }
   bool idle() const {
-    return window_.empty() && !window_.in_mid_command() && jobs_.empty() && session_.outbox.empty();
+    return window_.empty() && !window_.in_mid_command() && jobs_.empty() && session_.outbox.empty() && !run_.is_under_way();
   }
   bool output_full() const;
   void send();
@@ -88,6 +93,7 @@ class Connection final : StreamEvents, Guarded {
   Timer linger_;
   Timer slow_;
   Window window_;
+  Run run_{session_, wake_};
   uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
   uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
   Parser parser_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gateway/execute/close_watch.h"
+#include "gateway/execute/run_policy.h"
 #include "gateway/execute/unsettled.h"
 #include "gateway/guard/guard.h"
 #include "gateway/memory.h"
@@ -47,6 +48,7 @@ struct Shared {
   ScriptCache scripts;
   UnsettledKeys unsettled;
   CloseWatch closes;
+  RunPolicy runs;
   Audience audience;
   std::vector<Courier*> couriers;
 

@@ -196,6 +196,7 @@ void Transaction::begin_attempt(size_t anchor, Word ticket, bool hides) {
                                     .anchor = steps_[anchor].key()},
                           .cluster_losses = shard != nullptr ? shard->view().spec.losses_accepted : 0,
                           .only_deletes = !only_reads() && std::ranges::all_of(steps_, stores_nothing),
+                          .is_brief = is_brief(*request_),
                           .precedence = &standing_},
               .anchor_owner = steps_[anchor].request->data,
               .anchor = anchor};
@@ -345,6 +346,8 @@ Task<Cause> Transaction::commit(Role role) {
     if (const Cause refusal = co_await check_archiving(); refusal.status != TESSERA_OK) co_return refusal;
     if (const Cause refusal = co_await check_expiries(); refusal.status != TESSERA_OK) co_return refusal;
   }
+  if (deadline_ < request_->deadline && host_.env.now() >= deadline_) co_return kOutrun;
+  deadline_ = request_->deadline;
   Attempt& attempt = current_.attempt;
   attempt.writes = is_a_write();
   attempt.commit_by_ms = commit_by_ms_.value_or(0);

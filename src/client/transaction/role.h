@@ -69,6 +69,7 @@ struct Attempt {
   uint64_t cluster_losses = 0;
   bool writes = false;        // Otherwise its commit spends no request id.
   bool only_deletes = false;  // Then a full cluster takes it.
+  bool is_brief = false;      // See brief.h.
   const Precedence* precedence = nullptr;
 };
 

@@ -43,7 +43,7 @@ Transaction::Transaction(Host& host, Resolver& resolver, TransactionQueue& queue
     : host_(host),
       resolver_(resolver),
       request_(std::move(request)),
-      deadline_(request_->deadline),
+      deadline_(time_to_prepare(*request_)),
       steps_(std::move(steps)),
       function_(function),
       place_(queue, host.env),
@@ -103,6 +103,7 @@ Task<Cause> Transaction::decide() {
     if (cause.status == TESSERA_OK) {
       begin_turn();
       cause = co_await attempt();
+      deadline_ = time_to_prepare(*request_);
       end_attempt();
     }
     if (outlasted_id_) co_return kOutlastedId;
@@ -113,7 +114,7 @@ Task<Cause> Transaction::decide() {
     }
     if (cause.status == TESSERA_OK && verdict_ != TESSERA_WRITE) co_return kRefused;
     if (cause.status != kMetIntent && cause.status != kAborted) co_return cause;
-    if (host_.env.now() >= deadline_) co_return kOutrun;
+    if (host_.env.now() >= deadline_ || (lost_races_ > 0 && is_brief(*request_))) co_return kOutrun;
     if (obstacle_) standing_.ask_for(steps_[*obstacle_].hash());
     if (cause.status == kAborted) {
       ++endings_;

@@ -1,6 +1,7 @@
 // Carries one user's transaction through to an outcome, over as many attempts as that takes.
 #pragma once
 
+#include "client/transaction/brief.h"
 #include "client/transaction/hoard.h"
 #include "client/transaction/queue.h"
 #include "client/transaction/resolver.h"
@@ -124,12 +125,13 @@ class Transaction : public Pooled {
   Host& host_;
   Resolver& resolver_;
   std::unique_ptr<Submission> request_;  // Null once it has been answered.
-  Time deadline_;
+  Time deadline_;                        // Of its present phase. See brief.h.
   Steps steps_;
   tessera_transaction_fn function_;
   TransactionQueue::Place place_;
   Standing standing_;  // Its priority is kept over the attempts, so that the oldest transaction wins.
-  Hoard hoard_{host_.engine.results(), host_.cluster.settings().max_in_flight_bytes};
+  Hoard hoard_{host_.engine.results(), is_brief(*request_) ? kMostBriefReadBytes : UINT64_MAX,
+ host_.cluster.settings().max_in_flight_bytes};
   RequestBudget::Breadth breadth_{host_.engine.budget(), steps_.size()};
   std::optional<Pace::Tally> turn_;
   Duration dozed_before_turn_{0};

@@ -1,6 +1,7 @@
 // What each of a transaction's writes does to its key. The engine applies each plan atomically.
 #include "base/check.h"
 #include "base/probed_key.h"
+#include "client/transaction/brief.h"
 #include "client/write/lease.h"
 #include "client/write/planner.h"
 
@@ -136,6 +137,7 @@ Cause Planner::place_intent(const Submission& request) {
              (attempt.precedence != nullptr && attempt.precedence->is_behind(request.hash))) {
     return kMet;
   }
+  if (attempt.is_brief && state_.value.size() > kMostBriefValueBytes) return kNotBrief;
   std::optional<State> next;
   if (const Cause refusal = evaluate_step(request, role == Role::kLock, next); refusal.status != TESSERA_OK)
     return refusal;

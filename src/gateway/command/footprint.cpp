@@ -8,7 +8,20 @@ void Footprint::clear() {
   parts_.clear();
   watch({}, {});
   request_id_ = {};
-  writes_ = is_blind_ = false;
+  writes_ = is_blind_ = is_independent_ = false;
+}
+
+Footprint Footprint::alone(Call call, int64_t now_ms) {
+  const auto& [command, args] = call;
+  Footprint footprint(call);
+  tessera_request unused{};
+  try {
+    footprint.is_blind_ =
+        command->blind != nullptr && command->blind(args.from(0, command->stride(args)), now_ms, unused);
+  } catch (const Refusal&) {
+    footprint.is_blind_ = false;
+  }
+  return footprint;
 }
 
 void Footprint::watch(Args keys, std::span<const tessera_version> versions) {

@@ -39,6 +39,11 @@ class Footprint {
   void identify(Bytes request_id) { request_id_ = request_id; }
   // They go to the store as plain puts and deletes.
   void note_blind() { is_blind_ = true; }
+  // Its client has sent them as separate commands, and would repeat any of them by itself.
+  void note_independent() { is_independent_ = true; }
+  bool is_independent() const { return is_independent_; }
+  // The footprint that the command has when it goes to the store alone.
+  static Footprint alone(Call call, int64_t now_ms);
 
   std::span<const Part> parts() const { return {parts_.data(), parts_.size()}; }
   Args watched_keys() const { return watched_keys_; }
@@ -73,6 +78,7 @@ class Footprint {
   Bytes request_id_;
   bool writes_ = false;
   bool is_blind_ = false;
+  bool is_independent_ = false;
 };
 
 }  // namespace tessera::gateway

@@ -57,6 +57,7 @@ class Backend {
   void spawn(Task<> task) { tasks_.spawn(std::move(task)); }
   // Until it is unlinked, it is woken whenever results have made room, in its order and before their owners.
   void line_up(Place& place) { line_.push_back(place); }
+  bool has_line() const { return !line_.empty(); }
   // Keeps the key in `unsettled` until this client's unknown writes of it can no longer be applied.
   void settle(Bytes key, UnsettledKeys& unsettled);
   bool is_settling(const std::string& key) const { return settling_.contains(key); }

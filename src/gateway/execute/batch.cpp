@@ -37,9 +37,9 @@ void Batch::reset(Session& session, Form form, Call call) {
   begin(session, form);
 }
 
-void Batch::reset(Session& session, const Footprint& of_exec) {
-  footprint_ = of_exec;
-  begin(session, Form::kExec);
+void Batch::reset(Session& session, const Footprint& footprint, Form form) {
+  footprint_ = footprint;
+  begin(session, form);
 }
 
 void Batch::begin(Session& session, Form form) {

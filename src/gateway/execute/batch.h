@@ -16,6 +16,7 @@ class Batch {
     kOneKey,  // One command on one of its keys. The reply may have to be joined with those for the others.
     kWhole,   // One command on all its keys.
     kExec,    // The replies form one array, and a failure is one error.
+    kRun,     // The replies follow each other. After a failure they are of no use.
   };
 
   // A transaction writes each key's old and new values again, all within one timeout.
@@ -29,7 +30,7 @@ class Batch {
   // Each makes the batch that of the command that the session is starting. The words must last until the
   // next.
   void reset(Session& session, Form form, Call call);
-  void reset(Session& session, const Footprint& of_exec);
+  void reset(Session& session, const Footprint& footprint, Form form = Form::kExec);
 
   // The request lasts until the next call. finish() may be given a get's result again.
   tessera_request request();

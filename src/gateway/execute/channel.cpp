@@ -33,6 +33,14 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter, const F
   return status == TESSERA_OK ? status : refuse(status, backend_.client().last_error());
 }
 
+// It never goes before a request that is waiting for room.
+bool Channel::offer(tessera_request& request, Waiter& waiter, const Footprint& footprint) {
+  request.timeout_ms = shared_.settings.timeout_ms;
+  return !shedding_ && !busy_since_ && !backend_.has_line() &&
+         ledger_.admit(footprint, Time::max()) == Ledger::Admission::kGranted &&
+         backend_.submit(request, waiter) == TESSERA_OK;
+}
+
 // By the timer alone, it would always come after pipelines that refill the room that they have just made.
 void Channel::await_room(Timer& wake) {
   place_.wake = &wake;
@@ -44,9 +52,14 @@ void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (!failed(result.status)) return;
   if (result.status == TESSERA_UNKNOWN) ++shared_.unknown;
   if (is_temporary(result.status)) ++shared_.unavailable;
-  const bool slow = env().now() - submitted_at > std::min(shared_.settings.timeout() / 2, kSlowFailure);
-  if (slow || is_temporary(result.status)) shed();
+  is_temporary(result.status) ? shed() : shed_if_slow(submitted_at);
 }
+
+void Channel::shed_if_slow(Time submitted_at) {
+  if (env().now() - submitted_at > slow_failure()) shed();
+}
+
+Duration Channel::slow_failure() const { return std::min(shared_.settings.timeout() / 2, kSlowFailure); }
 
 Task<tessera_result> Channel::ask(tessera_request request, const Footprint* footprint) {
   const Time started = env().now();

@@ -19,6 +19,8 @@ class Channel {
   // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: see await_room(). Otherwise refusal() is the result.
   // Only a get, a mark, a scan or a sync may come without a footprint.
   tessera_status submit(tessera_request& request, Waiter& waiter, const Footprint* footprint = nullptr);
+  // The same for a request that its connection can do without. Returns whether the waiter gets a result.
+  bool offer(tessera_request& request, Waiter& waiter, const Footprint& footprint);
   // Sets off `wake` when it is time to try again. The timer must last until submit() ends otherwise.
   void await_room(Timer& wake);
   const tessera_result& refusal() const { return refusal_; }
@@ -33,6 +35,9 @@ class Channel {
   // After a slow failure, every request is refused until the connection has caught up. With
   // a timeout each, the commands behind would outlast the client's own, and it would send them again.
   void shed();
+  // For a failure that its client is not told of.
+  void shed_if_slow(Time submitted_at);
+  Duration slow_failure() const;
   bool shedding() const { return shedding_; }
   void caught_up();
 

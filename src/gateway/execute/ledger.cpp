@@ -40,6 +40,15 @@ void Ledger::begin_turn(const Footprint& footprint) {
   if (footprint.writes()) list_keys(footprint, keys_);
 }
 
+// After a loss some writes are refused, each by itself.
+bool Ledger::may_share_turn() { return is_writes_turn() && !unsynced_.has_told() && !turn_.hold() && turn_.take() && turn_.covers_input(); }
+
+void Ledger::set_keys(const Footprint& footprint) {
+  keys_.clear();
+  list_keys(footprint, keys_);
+  turn_.change_keys(keys_);
+}
+
 void Ledger::follow(Flight& flight, const Footprint& footprint) {
   flight.footprint_ = &footprint;
   flight.turn_ = turn_.time() ? *turn_.time() : backend_.env().now();
@@ -81,13 +90,23 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
       unsettled_keys_.emplace(key);
     });
   }
-  if (ending.loss_mark == 0) return;
+  if (!footprint.is_independent()) return note_unsynced(footprint, ending.loss_mark);
+  if (failed(ending.status)) return;
+  for (const Footprint::Part& part : footprint.parts()) {
+    if (part.keys.first_written() == part.keys.size()) continue;
+    last_written_ = part.keys[part.keys.first_written()];
+    if (ending.loss_mark != 0) note_unsynced(Footprint::alone(part.call, backend_.time_ms()), ending.loss_mark);
+  }
+}
+
+void Ledger::note_unsynced(const Footprint& footprint, uint64_t loss_mark) {
+  if (loss_mark == 0) return;
   const Footprint::Repeat repeat = footprint.repeat(backend_.time_ms());
   const uint64_t commands = repeat == Footprint::Repeat::kSameCommands ? name_of_commands(footprint) : 0;
   footprint.for_each_written_key([&](Bytes key) {
     auto write = repeat == Footprint::Repeat::kNone
-                     ? Unsynced::Write::accumulating(key, ending.loss_mark)
-                     : Unsynced::Write::of(key, footprint.request_id(), ending.loss_mark);
+                     ? Unsynced::Write::accumulating(key, loss_mark)
+                     : Unsynced::Write::of(key, footprint.request_id(), loss_mark);
     write.name += commands;
     unsynced_.add(write);
   });

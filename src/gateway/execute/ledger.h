@@ -61,6 +61,15 @@ class Ledger {
   void note_answered(UnsettledKeys::Key key) { std::erase(awaited_, key); }
   // The write of the command's next key has gone to the library. The footprint must last until its end.
   void follow(Flight& flight, const Footprint& footprint);
+  // Whether the command writes, has its place, and may take all that has arrived behind it along.
+  bool may_share_turn();
+  // It has gone to the library with those. The footprint is that of them all.
+  void share_turn(const Footprint& footprint) { set_keys(footprint); }
+  // None of them has been applied, and the first goes on alone.
+  void keep_turn_for(const Footprint& first) {
+ set_keys(first);
+ turn_.begin_again(); }
+  Duration patience() const { return Turn::patience(backend_.best_round_trip()); }
   // The command has ended, or has given the library all of its keys.
   void end_turn();
 
@@ -101,6 +110,8 @@ class Ledger {
   size_t held_bytes() const { return turn_.held_bytes() + std::span(keys_).size_bytes(); }
 
  private:
+  void set_keys(const Footprint& footprint);
+  void note_unsynced(const Footprint& footprint, uint64_t loss_mark);
   void forget_settled_keys();
 
   Backend& backend_;

@@ -11,6 +11,8 @@ constexpr int kRoundTripsOfABusyKey = 32;
 
 }  // namespace
 
+Duration Turn::patience(Duration round_trip) { return std::max(kPatience, kRoundTripsOfABusyKey * round_trip); }
+
 bool Turn::take() {
   // Once for each command, or a stream of input and of closes could keep it waiting.
   if (!std::exchange(has_looked_, true) && std::exchange(has_new_input_, false))
@@ -39,6 +41,12 @@ Turn::Admission Turn::admit(bool writes, Time first_tried_at,
              : Admission::kLater;
 }
 
+void Turn::change_keys(const UnsettledKeys::Keys& keys) {
+  if (!hold_) return;
+  const UnsettledKeys::Hold meanwhile(shared_.unsettled, connection_, keys, hold_->terms());
+  hold_.emplace(shared_.unsettled, connection_, keys, meanwhile.terms());
+}
+
 void Turn::end() {
   time_.reset();
   hold_.reset();
@@ -49,7 +57,7 @@ void Turn::doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doub
                  const std::function<UnsettledKeys::Keys()>& keys) const {
   const bool has_left = doubt == Doubt::kLeft;
   const auto since = [&](Duration round_trip) {
-    return has_left ? time : time + std::max(kPatience, kRoundTripsOfABusyKey * round_trip);
+    return has_left ? time : time + patience(round_trip);
   };
   const UnsettledKeys::Terms terms{.since = since(backend_.best_round_trip()),
                                    .since_in_a_crowd = since(backend_.round_trip()),

@@ -21,6 +21,9 @@ class Turn {
   // The other half of a client's timeout is for the write's way to its thread.
   static constexpr Duration kPatience = kShortestTimeout / 2;
 
+  // The same where a round trip takes that long.
+  static Duration patience(Duration round_trip);
+
   enum class Admission : uint8_t { kGranted, kLater, kOvertaken };
 
   Turn(const Backend& backend, Shared& shared, uint64_t connection)
@@ -33,6 +36,12 @@ class Turn {
   const std::optional<Time>& time() const { return time_; }
   // For a client that has left. The command had reached this machine by then, whenever it was read.
   void take_by(Time arrived_at) { time_ = std::min(time_.value_or(arrived_at), arrived_at); }
+  // Whether nothing has arrived since it looked for closes. What came later must have a later turn.
+  bool covers_input() const { return has_looked_ && !has_new_input_; }
+  // The turn is now that of more commands, or fewer. They keep its hold.
+  void change_keys(const UnsettledKeys::Keys& keys);
+  // What it had admitted has not been applied, and never will be.
+  void begin_again() { has_begun_ = false; }
   Admission admit(bool writes, Time first_tried_at, const std::function<UnsettledKeys::Keys()>& keys);
   // The walk of a flush must find the keys that earlier writes may yet store.
   Admission admit_flush();

@@ -89,6 +89,8 @@ class Guard {
   Verdict judge(const Sending& sending, bool pipelined);
   // It has begun, or has been answered as a repeat.
   void note_taken(const Sending& sending, Verdict verdict);
+  // The last writes that were taken have not been applied, and will be judged again.
+  void take_back(size_t writes);
   // It has joined the open transaction, or will when the client sends that again.
   void note_queued(const Command& command, Args args) { transaction_.add({&command, args}); }
   // The command is about to be shed. Returns false if that has to wait.

@@ -47,6 +47,11 @@ void Guard::note_taken(const Sending& sending, Verdict verdict) {
   ++writes_since_pause_;
 }
 
+void Guard::take_back(size_t writes) {
+  resends_.take_back(writes);
+  writes_since_pause_ -= std::min(writes, writes_since_pause_);
+}
+
 bool Guard::may_shed(const Sending& sending, bool was_read) {
   const Fingerprint& write = sending.fingerprint;
   // The rest of a resend may come when the shedding has ended. One that has timed out has no rest.

@@ -61,6 +61,13 @@ void Resends::note(const Fingerprint& write, Bytes input, bool repeat) {
   if (++writes_ > kMaxUnreadWrites) note_read(writes_ - kMaxUnreadWrites);
 }
 
+// A trail that is full may lack them. It stays as it is, since that is what noting them again would leave.
+void Resends::take_back(size_t writes) {
+  if (begun_.size() < kMaxTrailWrites) begun_.resize(begun_.size() - std::min(writes, begun_.size()));
+  if (begun_.size() <= kWritesBeforeGate) gate_.clear();
+  writes_ -= writes;
+}
+
 void Resends::note_input(Bytes input) {
   if (begun_.size() > kWritesBeforeGate) gate_ += input.substr(0, Opening::kBytes - gate_.size());
   if (begun_.empty() || opening_.size() == Opening::kBytes) return;

@@ -51,6 +51,8 @@ class Resends {
   bool is_open() const { return open_to_others_; }
   // The write has begun, or has been answered as a repeat. `input` starts with it.
   void note(const Fingerprint& write, Bytes input, bool repeat);
+  // The last writes that were noted have not begun after all.
+  void take_back(size_t writes);
   // More bytes have come.
   void note_input(Bytes input);
   // The client has the replies to all writes but the last `waiting`.

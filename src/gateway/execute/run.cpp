@@ -1,0 +1,177 @@
+#include "gateway/execute/run.h"
+
+#include "format/own_request.h"
+#include "gateway/blocking/commands.h"
+#include "gateway/session.h"
+
+namespace tessera::gateway {
+namespace {
+
+constexpr size_t kMostCommands = 256;
+// A transaction logs each value twice, which soon costs more than its round trips save.
+constexpr Limits kSmall{.word_bytes = 4 * kKiB, .command_bytes = 5 * kKiB, .words = 256};
+// A transaction takes as long as three writes, and more processor time.
+constexpr size_t kFewestSteps = 6;
+constexpr size_t kStepsOfSeveralKeys = 3;
+// More reads in a row than this, or writes of one key, are quick enough by themselves.
+constexpr size_t kLongestStep = 8;
+
+// Null unless the words are a command that does in an EXEC just what it does alone.
+const Command* command_for_run(const Envelope& envelope) {
+  if (envelope.id) return nullptr;
+  try {
+    const Command& command = resolve(envelope, false);
+    return command.on_keys() && !blocks(command) ? &command : nullptr;
+  } catch (const Refusal&) {
+    return nullptr;
+  }
+}
+
+// Follows what would overlap without a run. See redis_order.cpp.
+class Steps {
+ public:
+  // Returns false if the command would make its step too long.
+  bool add(bool writes, const KeyList& keys) {
+    const std::optional<size_t> key =
+        writes && keys.size() == 1 ? std::optional(std::hash<Bytes>()(keys[0])) : std::nullopt;
+    const bool overlaps = writes ? key && key == written_ : only_reads_;
+    length_ = overlaps ? length_ + 1 : 1;
+    if (!overlaps) count_ += writes && !key ? kStepsOfSeveralKeys : 1;
+    written_ = key;
+    only_reads_ = !writes;
+    return length_ <= kLongestStep;
+  }
+  size_t count() const { return count_; }
+
+ private:
+  size_t count_ = 0;
+  size_t length_ = 0;
+  std::optional<size_t> written_;
+  bool only_reads_ = false;
+};
+
+}  // namespace
+
+bool Run::begin(Bytes input) {
+  if (refused_commands_ > 0 || session_.shared.settings.unordered || session_.memory.is_short() ||
+      !session_.ledger.may_share_turn() || !session_.shared.runs.may_begin(session_.channel.env().now()))
+    return false;
+  attempt_ = std::make_unique<Attempt>();
+  gather(input);
+  if (attempt_->steps >= kFewestSteps && !session_.guard.refuses_the_rest() && submit()) return true;
+  take_back();
+  return false;
+}
+
+void Run::gather(Bytes input) {
+  Attempt& run = *attempt_;
+  Parser parser;
+  Steps steps;
+  boost::container::small_vector<size_t, TESSERA_MAX_TRANSACTION_KEYS> hashes;
+  for (size_t at = 0; run.commands.size() < kMostCommands; parser.next()) {
+    const Parser::Step step = parser.parse(input.substr(at), kSmall);
+    if (step.kind != Parser::Kind::kCommand || step.bytes > kSmall.command_bytes) return;
+    const Envelope envelope(parser.args(input.substr(at)));
+    const Command* command = command_for_run(envelope);
+    if (command == nullptr) return;
+    const Args args = envelope.words.from(1);
+    const KeyList keys = command->keys_in(args);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const size_t hash = std::hash<Bytes>()(keys[i]);
+      if (std::ranges::find(hashes, hash) == hashes.end()) hashes.push_back(hash);
+    }
+    const bool writes = command->has(Command::kWrites);
+    if (hashes.size() > TESSERA_MAX_TRANSACTION_KEYS || !steps.add(writes, keys)) return;
+    if (writes) run.bytes = at;  // The guard looks at the input from this command on.
+    if (writes && !pass_guard(*command, envelope)) {
+      run.bytes = run.ends_at;
+      return;
+    }
+    run.commands.add(*command, args);
+    at += step.bytes;
+    if (!writes) continue;
+    run.count = run.commands.size();
+    run.bytes = run.ends_at = at;
+    run.steps = steps.count();
+  }
+}
+
+bool Run::pass_guard(const Command& command, const Envelope& envelope) {
+  Guard& guard = session_.guard;
+  const bool is_first = attempt_->commands.empty();
+  const Sending sending = is_first ? session_.starting : guard.sending_of(&command, envelope);
+  if (!is_first && guard.judge(sending, true) != Guard::Verdict::kRun) return false;
+  guard.note_taken(sending, Guard::Verdict::kRun);
+  attempt_->guarded_writes += sending.fingerprint.writes ? 1 : 0;
+  return true;
+}
+
+bool Run::submit() {
+  Attempt& run = *attempt_;
+  Footprint footprint;
+  for (size_t i = 0; i < run.count; ++i) footprint.add(run.commands[i]);
+  footprint.note_independent();
+  run.batch.reset(session_, footprint, Batch::Form::kRun);
+  // Keys with equal hashes were counted as one.
+  if (run.batch.key_count() == 1 || run.batch.key_count() > TESSERA_MAX_TRANSACTION_KEYS) return false;
+  // It gives up before its client could have done so, and leaves the first command time to go by itself.
+  const Duration to_prepare = std::min(session_.ledger.patience(), session_.channel.slow_failure() / 2);
+  tessera_request request = make_brief(run.batch.request(), std::max<int64_t>(to_prepare / 1ms, 1));
+  run.began = session_.channel.env().now();
+  if (!session_.channel.offer(request, *this, run.batch.footprint())) {
+    session_.ledger.keep_turn_for(Footprint(run.commands[0]));
+    return false;
+  }
+  session_.ledger.share_turn(footprint);
+  session_.shared.runs.note_begun();
+  return true;
+}
+
+void Run::on_result(const tessera_result& result) {
+  Attempt& run = *attempt_;
+  run.batch.finish(result);
+  run.message = result.message;
+  run.result = {.status = run.batch.status(), .message = run.message.c_str()};
+  const Time now = session_.channel.env().now();
+  session_.shared.runs.note_end(!failed(run.batch.status()), run.steps, now - run.began, now);
+  wake_.soon();
+}
+
+std::optional<Run::Answered> Run::end() {
+  Attempt& run = *attempt_;
+  if (!run.result) return std::nullopt;
+  if (run.result->status == TESSERA_UNKNOWN) {
+    answer_as_unknown();
+  } else if (failed(run.result->status) || run.batch.repeated()) {
+    session_.channel.shed_if_slow(run.began);
+    session_.ledger.keep_turn_for(Footprint(run.commands[0]));
+    take_back();
+    return Answered{};
+  } else {
+    run.batch.retire(session_.output);
+  }
+  const Answered answered{run.count, run.ends_at};
+  attempt_.reset();
+  return answered;
+}
+
+void Run::answer_as_unknown() {
+  const Attempt& run = *attempt_;
+  std::string replies;
+  Reply reply(replies, session_.protocol);
+  for (size_t i = 0; i < run.count; ++i) {
+    tessera_result result = *run.result;
+    if (!run.commands[i].command->has(Command::kWrites)) result.status = TESSERA_UNAVAILABLE;
+    session_.channel.observe(result, run.began);
+    reply.error(error_for(result));
+  }
+  session_.output.take(replies);
+}
+
+void Run::take_back() {
+  session_.guard.take_back(attempt_->guarded_writes);
+  refused_commands_ = attempt_->count;
+  attempt_.reset();
+}
+
+}  // namespace tessera::gateway
