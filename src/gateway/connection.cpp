@@ -86,22 +86,23 @@ Connection::~Connection() {
 }
 
 Guarded::View Connection::view() {
-  return {.socket = socket_ ? &*socket_ : nullptr,
-          .input = in_.bytes().substr(run_.bytes()),
-          .last_arrival = last_arrival_,
-          .last_sent = last_sent_,
-          .unanswered_writes = window_.unanswered_writes() + run_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
-          .answered = answered(),
-          .flushed = out_.empty(),
-          .owes_client = owes_client(),
-          .starved = starved_,
-          .client_waits = client_waits_,
-          .end_of_input = end_of_input_,
-          .reading = reading_,
-          .quitting = session_.quitting,
-          .has_ended_sending = ended_at_.has_value(),
-          .in_multi = session_.multi.open,
-          .never_resends = session_.never_resends};
+  return {
+      .socket = socket_ ? &*socket_ : nullptr,
+      .input = in_.bytes().substr(run_.bytes()),
+      .last_arrival = last_arrival_,
+      .last_sent = last_sent_,
+      .unanswered_writes = window_.unanswered_writes() + run_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
+      .answered = answered(),
+      .flushed = out_.empty(),
+      .owes_client = owes_client(),
+      .starved = starved_,
+      .client_waits = client_waits_,
+      .end_of_input = end_of_input_,
+      .reading = reading_,
+      .quitting = session_.quitting,
+      .has_ended_sending = ended_at_.has_value(),
+      .in_multi = session_.multi.open,
+      .never_resends = session_.never_resends};
 }
 
 // A hold may be made early, because it applies only to commands that come kPatience after its own.
@@ -226,9 +227,9 @@ void Connection::pump() {
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
   guard_.after_turn();
-  held_.set(out_.held_bytes() + window_.held_bytes() + run_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
-            guard_.held_bytes() + ledger_.held_bytes() + session_.outbox.held_bytes() +
-            session_.subscriptions.held_bytes());
+  held_.set(out_.held_bytes() + window_.held_bytes() + run_.held_bytes() + parser_.held_bytes() +
+            session_.multi.held_bytes() + guard_.held_bytes() + ledger_.held_bytes() +
+            session_.outbox.held_bytes() + session_.subscriptions.held_bytes());
   session_.subscriptions.note_sent();
 
   if (!may_close()) return;
@@ -346,7 +347,8 @@ void Connection::pass(size_t bytes) {
 
 // A client that may have gone, and one that is about to be cut off, start one command at a time.
 bool Connection::may_begin_run(const Envelope& envelope) const {
-  return answered() && !envelope.id && !session_.multi.open && !end_of_input_ && !has_noted_close_ && !stopped_at_;
+  return answered() && !envelope.id && !session_.multi.open && !end_of_input_ && !has_noted_close_ &&
+         !stopped_at_;
 }
 
 bool Connection::end_run() {
@@ -449,7 +451,8 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (session_.starting.fingerprint.writes && answered()) ledger_.take_place();
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
-  if (verdict == Guard::Verdict::kRun && pipelined && may_begin_run(envelope) && run_.begin(in_.bytes()))
+  if (verdict == Guard::Verdict::kRun && may_begin_run(envelope) &&
+      run_.begin({&command, args}, in_.bytes(), pipelined))
     return false;
   const bool taken =
       verdict == Guard::Verdict::kRepeat ? refuse(Guard::kRepeatError, envelope) : start(command, envelope);

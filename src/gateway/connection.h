@@ -69,7 +69,8 @@ class Connection final : StreamEvents, Guarded {
   bool answered() const { return idle() && refused_ == 0; }
   bool owes_client() const { return !answered() || !out_.empty() || (!in_.empty() && !session_.quitting); }
   bool idle() const {
-    return window_.empty() && !window_.in_mid_command() && jobs_.empty() && session_.outbox.empty() && !run_.is_under_way();
+    return window_.empty() && !window_.in_mid_command() && jobs_.empty() && session_.outbox.empty() &&
+           !run_.is_under_way();
   }
   bool output_full() const;
   void send();

@@ -82,7 +82,7 @@ void Server::collect(metrics::Page& page) const {
           shared_.rejected);
   counter("commands", "Commands received.", shared_.commands);
   counter("runs", "Runs of pipelined commands that were committed together.", shared_.runs.applied());
-  counter("failed_runs", "Runs that ended as UNKNOWN, or went command by command.", shared_.runs.refused());
+  counter("failed_runs", "Runs that ended as UNKNOWN, or went command by command.", shared_.runs.failed());
   counter("unavailable", "Requests that ended as UNAVAILABLE.", shared_.unavailable);
   counter("unknown", "Writes that ended as UNKNOWN.", shared_.unknown);
   counter("wrong_passwords", "Failed attempts to authenticate.", shared_.wrong_passwords);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gateway/execute/close_watch.h"
+#include "gateway/execute/recent_writers.h"
 #include "gateway/execute/run_policy.h"
 #include "gateway/execute/unsettled.h"
 #include "gateway/guard/guard.h"
@@ -25,7 +26,7 @@ struct Settings {
   uint64_t buffer_bytes = kGiB;
   uint32_t timeout_ms = 2000;
   // Lets a connection's commands on different keys overtake each other, which makes pipelined SETs of small
-  // values five to ten times as fast. It is off because a program that relies on Redis's order would fail
+  // values two to three times as fast. It is off because a program that relies on Redis's order would fail
   // rarely and silently. Turn it on for bulk loads, and for programs that were written for Redis Cluster. See
   // journal/gateway-order.md.
   bool unordered = false;
@@ -48,6 +49,7 @@ struct Shared {
   ScriptCache scripts;
   UnsettledKeys unsettled;
   CloseWatch closes;
+  RecentWriters writers;
   RunPolicy runs;
   Audience audience;
   std::vector<Courier*> couriers;

@@ -14,6 +14,7 @@
 //   late:   a put ends as unknown, and is applied just before the key's next write
 //   fickle: a get that checks a version times out
 //
+// A brief transaction that would wait gives up, unless it is stalled, which stands for a slow commit.
 // unruly_store.h selects others.
 #include "gateway/unruly_store.h"
 
@@ -64,6 +65,7 @@ struct Pending {
   std::vector<Pending> steps;
   std::vector<tessera_result> step_results;
   bool is_stalled = false;
+  bool has_given_up = false;
   uint64_t loss_mark = 0;
 
   std::vector<std::string> all_keys() const {
@@ -78,8 +80,9 @@ struct Pending {
     return key.starts_with(prefix) ||
            std::ranges::any_of(steps, [&](const Pending& step) { return step.touches(prefix); });
   }
+  bool is_brief() const { return !steps.empty() && request.delta > 0; }
   bool times_out() const {
-    return touches("down:") || touches("cut:") || touches("lost:") ||
+    return has_given_up || touches("down:") || touches("cut:") || touches("lost:") ||
            (touches("fickle:") && request.version.number != 0);
   }
 };
@@ -167,11 +170,14 @@ struct Data {
             .message = "as scripted"};
   }
 
-  bool holds(const Pending& pending) {
+  bool holds(Pending& pending) {
     const std::scoped_lock lock(mutex);
     if (pending.is_stalled && !stalled_keys.empty()) return true;
-    if (pending.touches("last:") && !keys.contains("release-last")) return true;
-    return (pending.touches("held:") || (pending.touches("stuck:") && writes(pending))) && !is_released();
+    const bool waits =
+        (pending.touches("last:") && !keys.contains("release-last")) ||
+        ((pending.touches("held:") || (pending.touches("stuck:") && writes(pending))) && !is_released());
+    pending.has_given_up |= waits && pending.is_brief();
+    return waits && !pending.is_brief();
   }
 
   void freeze() {
@@ -402,11 +408,13 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   Pending pending = copy_of(*request);
   client->data->note_submitted(pending);
   if (request->op == TESSERA_DELETE && pending.touches("freeze:")) client->data->freeze();
+  pending.has_given_up = pending.is_brief() && pending.touches("slow:");
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
-  if (pending.times_out() && !pending.touches("cut:")) due += request->timeout_ms * 1ms;
+  if (pending.times_out() && !pending.touches("cut:"))
+    due += (pending.is_brief() ? request->delta : request->timeout_ms) * 1ms;
   const bool waits = request->op == TESSERA_WATCH ||
                      (request->op == TESSERA_LISTEN && (request->count & TESSERA_AT_ONCE) == 0);
-  if (waits || pending.touches("slow:")) due += 100ms;
+  if (waits || (pending.touches("slow:") && !pending.has_given_up)) due += 100ms;
   for (const auto& [when, earlier] : client->pending) {
     if (pending.steps.empty() && earlier.key == pending.key && writes(earlier) && writes(pending))
       due = std::max(due, when);

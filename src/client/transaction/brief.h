@@ -1,6 +1,6 @@
-// A brief transaction is one whose caller can do the same work by single writes, so it may give up cheaply. It
-// ends as not applied unless all its intents stand by a time well before its deadline. Its commit has until
-// the deadline, so it ends as unknown no more often than a put does.
+// A brief transaction is one whose caller can do the same work by single writes, so it may give up cheaply.
+// It ends as not applied unless all its intents stand by a time well before its deadline. Its commit has
+// until the deadline, so it ends as unknown no more often than a put does.
 //
 // Whoever writes one of its keys after that time therefore meets an intent or nothing, and is never
 // overwritten, however long the owner has stalled. It also gives up if it loses a race for a key that it has

@@ -29,7 +29,8 @@ int64_t Transaction::first_expiry_ms() const {
 
 // Whether its commit may come after that expiry. A get in between must not return an old value.
 bool Transaction::may_outlast_a_value() {
-  met_brief_value_ = met_brief_value_ || first_expiry_ms() <= host_.time_ms(request_->deadline) + kAbandonedAfterMs;
+  met_brief_value_ =
+      met_brief_value_ || first_expiry_ms() <= host_.time_ms(request_->deadline) + kAbandonedAfterMs;
   return met_brief_value_ && (function_ != nullptr || !only_reads()) && !TESSERA_MUTANT(expiry_hides_nothing);
 }
 

@@ -11,7 +11,8 @@ class Hoard {
  public:
   // Requests may have `limit` bytes in flight. What transactions read may come to as much again.
   // This one may read no more than `most`.
-  Hoard(Results& results, uint64_t most, uint64_t limit) : results_(results), most_(std::min(most, limit)), limit_(limit) {}
+  Hoard(Results& results, uint64_t most, uint64_t limit)
+      : results_(results), most_(std::min(most, limit)), limit_(limit) {}
 
   // The records of the last round of reads are no longer needed.
   void begin_round() { used_ = 0; }

@@ -131,7 +131,7 @@ class Transaction : public Pooled {
   TransactionQueue::Place place_;
   Standing standing_;  // Its priority is kept over the attempts, so that the oldest transaction wins.
   Hoard hoard_{host_.engine.results(), is_brief(*request_) ? kMostBriefReadBytes : UINT64_MAX,
- host_.cluster.settings().max_in_flight_bytes};
+               host_.cluster.settings().max_in_flight_bytes};
   RequestBudget::Breadth breadth_{host_.engine.budget(), steps_.size()};
   std::optional<Pace::Tally> turn_;
   Duration dozed_before_turn_{0};

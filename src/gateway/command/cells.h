@@ -18,12 +18,23 @@ class Cells {
 
   // Adds a key unless it is there. Its bytes must last until clear().
   void declare(Bytes key) {
-    if (index_of(key) == size()) keys_.push_back(key);
+    if (index_of(key) < size()) return;
+    keys_.push_back(key);
+    while (size() > kFewKeys && tags_.size() < size()) tags_.push_back(tag_of(keys_[tags_.size()]));
   }
-  void clear() { keys_.clear(); }
+  void clear() {
+    keys_.clear();
+    tags_.clear();
+  }
   size_t size() const { return keys_.size(); }
   Bytes key(size_t index) const { return keys_[index]; }
-  size_t index_of(Bytes key) const { return std::ranges::find(keys_, key) - keys_.begin(); }
+  size_t index_of(Bytes key) const {
+    if (tags_.empty()) return std::ranges::find(keys_, key) - keys_.begin();
+    const char tag = tag_of(key);
+    size_t index = tags_.find(tag);
+    while (index < size() && keys_[index] != key) index = tags_.find(tag, index + 1);
+    return std::min(index, size());
+  }
 
   // Begins a run of commands, with an item for each key. The cells' memory counts on the account, with
   // `loaded_bytes` for the values that they point at.
@@ -60,7 +71,11 @@ class Cells {
   bool is_undecided() const { return undecided_; }
 
  private:
+  static constexpr size_t kFewKeys = 4;
+  static char tag_of(Bytes key) { return static_cast<char>(std::hash<Bytes>()(key)); }
+
   boost::container::small_vector<Bytes, 1> keys_;
+  std::string tags_;  // A byte of each key's hash, unless they are few.
   Contents cells_;
   size_t loaded_bytes_ = 0;
   Charge charge_;

@@ -205,7 +205,7 @@ void Batch::run_commands(Cells::Items items) {
     } else {
       apply_whole(call, cells_, *session_, reply);
     }
-    cells_.check_memory();
+    if (way_ != Way::kBlind) cells_.check_memory();
     if (reply.overflowed() && room_ < kMaxReplyBytes) throw Shortage();
     check_whole(reply);
   }

@@ -41,7 +41,9 @@ void Ledger::begin_turn(const Footprint& footprint) {
 }
 
 // After a loss some writes are refused, each by itself.
-bool Ledger::may_share_turn() { return is_writes_turn() && !unsynced_.has_told() && !turn_.hold() && turn_.take() && turn_.covers_input(); }
+bool Ledger::may_share_turn() {
+  return is_writes_turn() && !unsynced_.has_told() && !turn_.hold() && turn_.take() && turn_.covers_input();
+}
 
 void Ledger::set_keys(const Footprint& footprint) {
   keys_.clear();
@@ -95,7 +97,8 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
   for (const Footprint::Part& part : footprint.parts()) {
     if (part.keys.first_written() == part.keys.size()) continue;
     last_written_ = part.keys[part.keys.first_written()];
-    if (ending.loss_mark != 0) note_unsynced(Footprint::alone(part.call, backend_.time_ms()), ending.loss_mark);
+    if (ending.loss_mark != 0)
+      note_unsynced(Footprint::alone(part.call, backend_.time_ms()), ending.loss_mark);
   }
 }
 

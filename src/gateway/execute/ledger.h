@@ -67,8 +67,9 @@ class Ledger {
   void share_turn(const Footprint& footprint) { set_keys(footprint); }
   // None of them has been applied, and the first goes on alone.
   void keep_turn_for(const Footprint& first) {
- set_keys(first);
- turn_.begin_again(); }
+    set_keys(first);
+    turn_.begin_again();
+  }
   Duration patience() const { return Turn::patience(backend_.best_round_trip()); }
   // The command has ended, or has given the library all of its keys.
   void end_turn();

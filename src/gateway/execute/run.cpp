@@ -16,12 +16,19 @@ constexpr size_t kStepsOfSeveralKeys = 3;
 // More reads in a row than this, or writes of one key, are quick enough by themselves.
 constexpr size_t kLongestStep = 8;
 
-// Null unless the words are a command that does in an EXEC just what it does alone.
+// A connection makes no runs while more of its keys than this have rivals, or single writes would keep
+// waiting for intents.
+constexpr float kMostRivalry = 0.03F;
+constexpr float kRivalryKeys = 256;  // About how many it goes by.
+
+// Whether it does in an EXEC just what it does alone.
+bool suits_run(const Command& command) { return command.on_keys() && !blocks(command); }
+
 const Command* command_for_run(const Envelope& envelope) {
   if (envelope.id) return nullptr;
   try {
     const Command& command = resolve(envelope, false);
-    return command.on_keys() && !blocks(command) ? &command : nullptr;
+    return suits_run(command) ? &command : nullptr;
   } catch (const Refusal&) {
     return nullptr;
   }
@@ -52,9 +59,13 @@ class Steps {
 
 }  // namespace
 
-bool Run::begin(Bytes input) {
-  if (refused_commands_ > 0 || session_.shared.settings.unordered || session_.memory.is_short() ||
-      !session_.ledger.may_share_turn() || !session_.shared.runs.may_begin(session_.channel.env().now()))
+bool Run::begin(Call first, Bytes input, bool is_pipelined) {
+  if (!first.command->has(Command::kWrites) || !suits_run(*first.command)) return false;
+  now_ = session_.channel.env().now();
+  const bool has_rival = meets_rival(std::hash<Bytes>()(first.command->keys_in(first.args)[0]), true);
+  if (!is_pipelined || has_rival || rivalry_ > kMostRivalry || refused_commands_ > 0 ||
+      session_.shared.settings.unordered || session_.memory.is_short() ||
+      !session_.shared.runs.allows(now_) || !session_.ledger.may_share_turn())
     return false;
   attempt_ = std::make_unique<Attempt>();
   gather(input);
@@ -78,10 +89,13 @@ void Run::gather(Bytes input) {
     const KeyList keys = command->keys_in(args);
     for (size_t i = 0; i < keys.size(); ++i) {
       const size_t hash = std::hash<Bytes>()(keys[i]);
-      if (std::ranges::find(hashes, hash) == hashes.end()) hashes.push_back(hash);
+      if (std::ranges::find(hashes, hash) != hashes.end()) continue;
+      if (hashes.size() == TESSERA_MAX_TRANSACTION_KEYS || meets_rival(hash, i >= keys.first_written()))
+        return;
+      hashes.push_back(hash);
     }
     const bool writes = command->has(Command::kWrites);
-    if (hashes.size() > TESSERA_MAX_TRANSACTION_KEYS || !steps.add(writes, keys)) return;
+    if (!steps.add(writes, keys)) return;
     if (writes) run.bytes = at;  // The guard looks at the input from this command on.
     if (writes && !pass_guard(*command, envelope)) {
       run.bytes = run.ends_at;
@@ -94,6 +108,14 @@ void Run::gather(Bytes input) {
     run.bytes = run.ends_at = at;
     run.steps = steps.count();
   }
+}
+
+bool Run::meets_rival(size_t key, bool writes) {
+  Shared& shared = session_.shared;
+  const bool has_rival = shared.writers.has_rival(key, session_.id, now_, 2 * shared.runs.usual_run());
+  if (writes) shared.writers.note(key, session_.id, now_);
+  rivalry_ += ((has_rival ? 1.0F : 0.0F) - rivalry_) / kRivalryKeys;
+  return has_rival;
 }
 
 bool Run::pass_guard(const Command& command, const Envelope& envelope) {
@@ -123,7 +145,6 @@ bool Run::submit() {
     return false;
   }
   session_.ledger.share_turn(footprint);
-  session_.shared.runs.note_begun();
   return true;
 }
 
@@ -133,7 +154,7 @@ void Run::on_result(const tessera_result& result) {
   run.message = result.message;
   run.result = {.status = run.batch.status(), .message = run.message.c_str()};
   const Time now = session_.channel.env().now();
-  session_.shared.runs.note_end(!failed(run.batch.status()), run.steps, now - run.began, now);
+  session_.shared.runs.note_run(!failed(run.batch.status()), run.steps, now - run.began, now);
   wake_.soon();
 }
 

@@ -1,5 +1,5 @@
-// Pipelined commands that have arrived together, and commit as the body of an EXEC would. What takes effect at
-// one instant is in order, so they share the round trips that each write would otherwise take by itself.
+// Pipelined commands that have arrived together, and commit as the body of an EXEC would. What takes effect
+// at one instant is in order, so they share the round trips that each write would otherwise take by itself.
 //
 // They stay in the connection's input meanwhile, and share the turn of the first. If the store refuses them,
 // none has begun, and each takes the usual way when its own turn comes. See journal/gateway-runs.md.
@@ -22,9 +22,9 @@ class Run final : Waiter {
   // `wake` is armed when the run has its result.
   Run(Session& session, Timer& wake) : session_(session), wake_(wake) {}
 
-  // `input` starts with the command whose turn it is, which the guard has let pass. The connection has nothing
-  // in flight. Returns whether that command and some behind it have gone to the store.
-  bool begin(Bytes input);
+  // `input` starts with `first`, whose turn it is, and which the guard has let pass. The connection has
+  // nothing in flight. Returns whether that command and some behind it have gone to the store.
+  bool begin(Call first, Bytes input, bool is_pipelined);
   bool is_under_way() const { return attempt_ != nullptr; }
   // Returns nothing until the run has ended. It has then answered all of its commands, or none.
   std::optional<Answered> end();
@@ -39,7 +39,7 @@ class Run final : Waiter {
  private:
   struct Attempt {
     CommandList commands;
-    size_t count = 0;  // Of the first commands, up to the last write. Reads overlap without a run.
+    size_t count = 0;    // Of the first commands, up to the last write. Reads overlap without a run.
     size_t ends_at = 0;  // In the input, behind those.
     size_t bytes = 0;    // The same, or where the write starts that the guard is judging.
     size_t guarded_writes = 0;
@@ -51,6 +51,7 @@ class Run final : Waiter {
   };
 
   void gather(Bytes input);
+  bool meets_rival(size_t key, bool writes);
   bool pass_guard(const Command& command, const Envelope& envelope);
   bool submit();
   void on_result(const tessera_result& result) override;
@@ -60,6 +61,8 @@ class Run final : Waiter {
   Session& session_;
   Timer& wake_;
   std::unique_ptr<Attempt> attempt_;
+  Time now_;                     // When it was last asked to begin.
+  float rivalry_ = 0;            // The share of its latest keys that other connections were writing.
   size_t refused_commands_ = 0;  // Those that are still to go by themselves.
 };
 

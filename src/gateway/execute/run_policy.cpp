@@ -8,28 +8,26 @@ namespace {
 // Runs that do not pay take about a twentieth of the time.
 constexpr int kPauseFactor = 20;
 constexpr Duration kLongestPause = 2s;
+// So that a hitch of the machine, which fails all the runs in flight, need not pause them.
+constexpr Duration kMostSaved = 2s;
 
 }  // namespace
 
-void RunPolicy::note_end(bool is_applied, size_t steps, Duration took, Time now) {
+void RunPolicy::note_run(bool is_applied, size_t steps, Duration took, Time now) {
+  ++(is_applied ? applied_ : failed_);
+  if (is_applied) average(run_, took);
+  const Duration singly = is_applied ? single_write_.load() * static_cast<int64_t>(steps) : 0ns;
   const std::scoped_lock lock(mutex_);
-  const size_t together = under_way_--;
-  ++(is_applied ? applied_ : refused_);
-  if (is_applied && took * 2 < single_write_.load() * static_cast<int64_t>(steps)) {
-    if (together >= room_) ++room_;
-    return;
-  }
-  // Those that were under way together tell of the same crowd.
-  if (now - took < shrunk_at_) return;
-  shrunk_at_ = now;
-  room_ = std::max<size_t>(together / 2, 1);
-  if (together == 1) paused_until_ = now + std::min(kPauseFactor * took, kLongestPause);
+  saved_ = std::min(saved_ + singly - took, kMostSaved);
+  if (saved_ >= 0ns) return;
+  const Duration pause = std::min(-kPauseFactor * std::exchange(saved_, 0ns), kLongestPause);
+  paused_until_ = std::max(paused_until_.load(), now + pause);
 }
 
 // A sample that another thread's overwrites is not missed.
-void RunPolicy::note_single_write(Duration took) {
-  const Duration usual = single_write_.load(std::memory_order_relaxed);
-  single_write_.store(usual + ((std::min(took, 2 * usual) - usual) / 8), std::memory_order_relaxed);
+void RunPolicy::average(std::atomic<Duration>& usual, Duration sample) {
+  const Duration before = usual.load(std::memory_order_relaxed);
+  usual.store(before + ((std::min(sample, 2 * before) - before) / 8), std::memory_order_relaxed);
 }
 
 }  // namespace tessera::gateway

@@ -1,5 +1,5 @@
-// How many runs the gateway's connections may have in the store. Runs that want the same keys hold each other
-// up, and are then slower than single writes. Only speed rests on this. See journal/gateway-runs.md.
+// Whether runs pay, as the gateway's connections have found. They do not while the store refuses them, or
+// while other clients want their keys. Only speed rests on this. See journal/gateway-runs.md.
 #pragma once
 
 #include <atomic>
@@ -12,24 +12,25 @@ namespace tessera::gateway {
 // Any thread may use it.
 class RunPolicy {
  public:
-  bool may_begin(Time now) const { return now >= paused_until_.load() && under_way_ < room_; }
-  void note_begun() { ++under_way_; }
+  bool allows(Time now) const { return now >= paused_until_.load(std::memory_order_relaxed); }
   // Its commands would have taken as long as so many `steps`, which are single writes.
-  void note_end(bool is_applied, size_t steps, Duration took, Time now);
-  void note_single_write(Duration took);
+  void note_run(bool is_applied, size_t steps, Duration took, Time now);
+  void note_single_write(Duration took) { average(single_write_, took); }
 
+  Duration usual_run() const { return run_.load(std::memory_order_relaxed); }
   uint64_t applied() const { return applied_; }
-  uint64_t refused() const { return refused_; }
+  uint64_t failed() const { return failed_; }
 
  private:
+  static void average(std::atomic<Duration>& usual, Duration sample);
+
   std::mutex mutex_;
+  Duration saved_{0};  // By the latest runs.
   std::atomic<Time> paused_until_;
-  std::atomic<size_t> under_way_ = 0;
-  std::atomic<size_t> room_ = 1024;
-  Time shrunk_at_;
-  std::atomic<Duration> single_write_{1ms};  // A moving average.
+  std::atomic<Duration> single_write_{1ms};
+  std::atomic<Duration> run_{4ms};
   std::atomic<uint64_t> applied_ = 0;
-  std::atomic<uint64_t> refused_ = 0;
+  std::atomic<uint64_t> failed_ = 0;
 };
 
 }  // namespace tessera::gateway

@@ -11,7 +11,9 @@ constexpr int kRoundTripsOfABusyKey = 32;
 
 }  // namespace
 
-Duration Turn::patience(Duration round_trip) { return std::max(kPatience, kRoundTripsOfABusyKey * round_trip); }
+Duration Turn::patience(Duration round_trip) {
+  return std::max(kPatience, kRoundTripsOfABusyKey * round_trip);
+}
 
 bool Turn::take() {
   // Once for each command, or a stream of input and of closes could keep it waiting.
@@ -56,9 +58,7 @@ void Turn::end() {
 void Turn::doubt(std::optional<UnsettledKeys::Hold>& hold, Time time, Doubt doubt,
                  const std::function<UnsettledKeys::Keys()>& keys) const {
   const bool has_left = doubt == Doubt::kLeft;
-  const auto since = [&](Duration round_trip) {
-    return has_left ? time : time + patience(round_trip);
-  };
+  const auto since = [&](Duration round_trip) { return has_left ? time : time + patience(round_trip); };
   const UnsettledKeys::Terms terms{.since = since(backend_.best_round_trip()),
                                    .since_in_a_crowd = since(backend_.round_trip()),
                                    .bars_reads = has_left};

@@ -48,6 +48,52 @@ void a_commit_is_unanswered_until_its_deadline(Stage& stage) {
   expect(owner.get("other") == "1" && !has_guard(stage), "it finishes the transaction all the same");
 }
 
+constexpr tessera_request kBrief = make_brief({.timeout_ms = 5000}, 50);
+
+Steps put_both(Bytes value) {
+  return {step(TESSERA_PUT, "anchor", value), step(TESSERA_PUT, "other", value)};
+}
+
+void a_brief_transaction_stalls_after_each_message(Stage& stage) {
+  Trader rival(stage);
+  Trader owner(stage);
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    rival.prepare();
+    const auto answer = owner.submit(put_both("stale"), kBrief);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.freeze();
+    stage.world.run_for(60ms);
+    expect(rival.call(step(TESSERA_PUT, "other", "newer")).status == TESSERA_OK,
+           "the later write is applied");
+    owner.thaw();
+    const uint32_t status = stage.finish(answer).status;
+    stage.await("the owner has tidied up", [&] { return owner.store().is_tidy(); });
+    expect(rival.get("other") == "newer", "the later write stays");
+    expect(status == TESSERA_UNKNOWN || rival.get("anchor") == (status == TESSERA_OK ? "stale" : "old"),
+           "the answer is true");
+  }
+}
+
+void a_brief_transaction_gives_up_only_before_its_commit(Stage& stage) {
+  Trader owner(stage);
+  owner.call(step(TESSERA_PUT, "other", std::string(17 * kKiB, 'v')));
+  expect(owner.call(put_both("large"), kBrief).status == TESSERA_INVALID, "it copies no large value");
+  owner.prepare();
+  const auto answer = owner.submit(put_both("new"), kBrief);
+  hide_commit(stage, owner);
+  stage.world.run_for(200ms);
+  stage.release(stage.home(), owner);
+  expect(stage.finish(answer).status == TESSERA_OK, "its commit has until the deadline");
+  stage.await("the owner has tidied up", [&] { return owner.store().is_tidy(); });
+
+  stage.hold(owner, stage.standby());
+  const Duration began = stage.world.now();
+  expect(owner.call(put_both("never"), kBrief).status == TESSERA_UNAVAILABLE, "it is not applied");
+  expect(stage.world.now() - began < 60ms, "it has left its caller the rest of the time");
+  stage.release(owner, stage.standby());
+  expect(owner.get("anchor") == "new" && owner.get("other") == "new", "it has changed nothing");
+}
+
 void a_decision_is_collected_before_its_owner_hears_of_it(Stage& stage) {
   stage.must_reach("commit in doubt");
   Trader rival(stage);
@@ -580,8 +626,19 @@ void large_fetches_wait_for_a_silent_group(Stage& stage) {
 std::vector<Story> transaction_fault_stories() {
   // A chunk then has room for the record that is to be abandoned.
   constexpr Stage::Cast kLargeChunks{.log_bytes = 128 * kKiB, .log_unit_bytes = 4 * kKiB};
+  constexpr Stage::Cast kRoomy{.log_bytes = 512 * kKiB,
+                               .log_unit_bytes = 4 * kKiB,
+                               .max_value_bytes = 20 * kKiB,
+                               .extent_bytes = 32 * kKiB,
+                               .region_bytes = 4 * kMiB};
   return {
       {"AnIntentEndsAsUnknown", an_intent_ends_as_unknown, kLongLog, {"commit_unsure"}},
+      {"ABriefTransactionStallsAfterEachMessage",
+       a_brief_transaction_stalls_after_each_message,
+       kLongLog,
+       {"brief_takes_its_time"}},
+      {"ABriefTransactionGivesUpOnlyBeforeItsCommit", a_brief_transaction_gives_up_only_before_its_commit,
+       kRoomy},
       {"ACommitIsUnansweredUntilItsDeadline",
        a_commit_is_unanswered_until_its_deadline,
        {},

@@ -1,0 +1,62 @@
+# Runs of pipelined commands
+
+## The problem
+
+In Redis's order a connection wrote one key at a time, at four round trips each. ioredis and StackExchange.Redis share one pipelined connection, and got 3,000 to 6,000 `SET`s a second where Valkey makes 400,000.
+
+Commands that take effect at one instant are in order too, so those that have arrived together can share a transaction. That was [built twice](gateway-order.md#committing-a-run-of-writes-together), and taken out when a review found three ways in which the stalled run of a client that had left could overwrite a newer write.
+Ordering only the publishes of single writes is unsafe: a keeper's move, a rival's claim and a replay can each show the second write without the first. A protocol of its own for runs has no room in the slot.
+
+## The design
+
+A run is a `Batch`, like the body of an `EXEC`, and passes the same `Ledger`. Two things are new.
+
+- **Its commands stay in the connection's input.** They are read ahead, and are taken off only when the store has applied them or does not know. After a refusal the first keeps its turn and its hold, and the rest are commands that have not begun. So nothing has to decide whether a command that was put off may still run.
+- **It is a brief transaction** (`client/transaction/brief.h`). It has 50 ms, or 32 round trips if those are longer, to put an intent on every key, and otherwise ends as not applied. That is half of a client's shortest timeout, so a newer write meets an intent or nothing, through whichever gateway it comes. The commit has the whole timeout.
+
+| question | choice | what else was considered |
+|---|---|---|
+| How does a run give up early? | The library has a second deadline. | A short timeout alone would end the commit as unknown in every failover, for 128 commands where a lone write waits it out. |
+| What bounds the old values? | The intent refuses one over 16 KiB, and a function reads at most 1 MiB. | Getting the keys first, as `EXEC` does, takes five more rounds. |
+| What does the guard against resends see? | Each write, as before. A refusal takes them back. | Leaving them noted would answer a resend with `UNKNOWN` for 127 writes that never began. |
+| What if a key is held, or the client is busy? | There is no run. | A run that waited would hold all its keys for the sake of one. |
+| Where do archived keys meet others? | The library refuses that run, and it goes command by command. | The gateway does not know the prefixes. A pipeline that keeps mixing them stays as slow as it was. |
+| What is a repeat after a loss? | Each command's own, as if it had come alone. | The footprint of the whole run would never come again. |
+| Which commands? | All on keys, with up to 4 KiB in a word, from a write to the last write. | Scripts, `ONCE` and blocking pops behave differently in an `EXEC`. More than eight reads in a row, or writes of one key, overlap without a run. |
+
+## Contended keys
+
+Thousands of `SET`s a second, for 50 connections with pipelines of 64 and values of 100 bytes. Everything shared four cores of a busy machine, and each figure is one run of 1 or 2 s. Compare only within a pair of rows.
+
+| policy | 10 keys | 1,000 | 20,000 | 500,000 |
+|---|---|---|---|---|
+| No runs | 86, 75 | 96, 88 | 83, 85 | 46 |
+| A limit on the runs in flight, which halves when one is slow | 34, 39 | 62, 58 | 72, 70 | 78 |
+| No runs | 53, 65 | 56, 89 | 51, 79 | 55, 57 |
+| A table of each key's last writer (chosen) | 85, 66 | 84, 77 | 74, 62 | 74, 57 |
+
+**A wrong guess.** I expected a run's own time to show when runs do harm. It does not: one run at a time among single writes is quick, and it is they that wait for its intents.
+So `RecentWriters` notes who last wrote each key. A run ends before a key that another connection has just written, and a connection makes none while that is true of over 3% of its keys. On 10 and 1,000 keys that left 1 and 45 runs in a second.
+Rivals behind other gateways show only in the time, so `RunPolicy` also pauses all runs once they have lost what earlier ones saved.
+
+## Where it meets the rest
+
+The tests are in `tests/gateway/runs_test.cpp`, and the stories in `tests/sim/transaction/fault_stories.cpp`.
+
+| it meets | where that is enforced, and the test |
+|---|---|
+| A failover | The library's transaction. `ABriefTransactionGivesUpOnlyBeforeItsCommit`, and `RunsOnCluster`, which kills a home. |
+| Its client's death or pause | Others finish or undo its intents. `ABriefTransactionStallsAfterEachMessage`. |
+| An unknown outcome, or a caller that gave up | `Ledger::share_turn` and `Ledger::finish`. `AnUnknownOneIsNotRepeatedAndEachOfItsKeysIsSettled`, and the three tests of a client that has left. |
+| `ONCE` | It ends a run. `OneEndsBeforeWhatIsDifferentInAnExec`. |
+| The client's other requests | A run begins only when nothing is in flight, and nothing begins beside it. `GiveTheSameRepliesAndLeaveTheSameValues`. |
+| Another transaction's intent | The library. It waits its turn until its time is up. |
+| Expiry; a delete and a new life; folding, rehashes and splits | It is a transaction like an `EXEC`'s, and [those rows](gateway-several-keys.md#where-it-meets-the-rest) hold. `may_outlast_a_value` goes by the commit's deadline. |
+| The archive | The library refuses a mixed run. `KeysThatCannotChangeTogetherGoCommandByCommand` and `WaitaofGoesByTheLastWrite`. |
+| A restore and an accepted loss | `Ledger::finish`, for each command. `AfterALossEachWriteMustBeRepeatedAndMayComeAlone`. A lost key refuses the run, and its command then gets its own error. |
+| A full cluster, and overload | `Channel::offer`, which never goes before a waiting request. `ARefusedOneGoesCommandByCommand`. There are no runs while memory is short. |
+| No keeper, or no etcd | It gives up in 50 ms, and then holds only its first key. `AKeyThatDoesNotAnswerHoldsUpOnlyTheCommandsBehindIt`. A commit that is in doubt holds all its keys, as a lone write holds one. |
+| Older programs | It stores nothing that their own transactions do not. |
+| A slow poller, and the bindings | Only the gateway can ask for a brief transaction. |
+| A user with limited rights | There is one user. |
+| Ten times the usual size | It takes 128 keys and 256 commands. `OneEndsAtATransactionsLimit`. |
