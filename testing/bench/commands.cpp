@@ -7,6 +7,7 @@
 #include "bench/compare.h"
 #include "bench/demo.h"
 #include "bench/failover.h"
+#include "bench/fill.h"
 #include "bench/scenario.h"
 #include "bench/tessera_driver.h"
 #include "command/options.h"
@@ -51,14 +52,35 @@ void add_choice(CLI::App& command, const std::string& name, T& value,
       ->default_str(choices[0].first);
 }
 
-void add_job_options(CLI::App& command, Job& job) {
+void add_key_options(CLI::App& command, Job& job) {
   add_number(command, "--keys", job.keys, 1, 4e9, "How many keys");
   add_number(command, "--key-size", job.key_size, 16, TESSERA_MAX_KEY_BYTES, "Bytes in a key");
   add_number(command, "--value-size", job.value_size, kLeastValueBytes, TESSERA_MAX_VALUE_BYTES,
              "Bytes in a value");
+  add_number(command, "--clients", job.clients, 1, Ledger::kMaxClients, "Client processes");
+}
+
+void add_name_options(CLI::App& command, Job& job) {
+  command.add_option("--key-prefix", job.key_prefix, "Give each of several runs at once its own")
+      ->capture_default_str();
+  add_number(command, "--places", job.places, 0, kMostPlaces,
+             "Deal the keys to so many places, and keep each client to one; 0 places no key");
+  add_number(command, "--first-place", job.first_place, 0, kMostPlaces, "The number of the first of them");
+}
+
+void check_names(const Job& job) {
+  if (job.places > job.keys || job.first_place + job.places > kMostPlaces)
+    throw Failure(fmt::format("each place needs a key, and a number below {}", kMostPlaces), kExitUsage);
+  if (const uint32_t rest = kKeyDigits + (job.places != 0 ? kPlaceBytes : 0);
+      job.key_prefix.size() + rest > job.key_size) {
+    throw Failure(fmt::format("--key-size must leave {} bytes after --key-prefix", rest), kExitUsage);
+  }
+}
+
+void add_job_options(CLI::App& command, Job& job) {
+  add_key_options(command, job);
   add_number(command, "--reads", job.reads, 0, 1, "The share of operations that are gets");
   add_number(command, "--zipf", job.zipf, 0, 10, "The skew of the keys; 0 is uniform");
-  add_number(command, "--clients", job.clients, 1, Ledger::kMaxClients, "Client processes");
   add_number(command, "--rate", job.rate, 1, 1e8, "Operations a second, of all clients together");
   add_number(command, "--warmup", job.warmup_seconds, 0, kLongestSeconds,
              "Seconds of load before the timing");
@@ -97,12 +119,7 @@ struct Bench {
 
 void run_bench(const Bench& bench) {
   const Job& job = bench.job;
-  if (job.places > job.keys || job.first_place + job.places > kMostPlaces)
-    throw Failure(fmt::format("each place needs a key, and a number below {}", kMostPlaces), kExitUsage);
-  if (const uint32_t rest = kKeyDigits + (job.places != 0 ? kPlaceBytes : 0);
-      job.key_prefix.size() + rest > job.key_size) {
-    throw Failure(fmt::format("--key-size must leave {} bytes after --key-prefix", rest), kExitUsage);
-  }
+  check_names(job);
   const Result result = Run(job, tessera_driver(bench.client)).finish();
   if (bench.json) {
     Json figures = describe(result);
@@ -132,15 +149,11 @@ void add_bench(CLI::App& app) {
              "How operations arrive");
   add_number(command, "--in-flight", job.in_flight, 1, 16384,
              "Of each client, in the closed and batch shapes");
-  command.add_option("--key-prefix", job.key_prefix, "Give each of several runs at once its own")
-      ->capture_default_str();
+  add_name_options(command, job);
   command.add_flag("--no-load{false}", job.load, "Use the keys that an earlier run loaded");
   command.add_flag("--drop-refused", job.drop_refused,
                    "Drop an operation that is refused as busy, and do not retry it");
   command.add_flag("--sweep", job.sweep, "Take the keys in turn, so that none has been seen lately");
-  add_number(command, "--places", job.places, 0, kMostPlaces,
-             "Deal the keys to so many places, and keep each client to one; 0 places no key");
-  add_number(command, "--first-place", job.first_place, 0, kMostPlaces, "The number of the first of them");
   add_number(command, "--deletes", job.deletes, 0, 1, "The share of writes that are deletes");
   add_number(command, "--expiring", job.expiring, 0, 1, "The share of puts that expire");
   add_number(command, "--ttl-ms", job.ttl_ms, 1, 4e9, "How long those live");
@@ -157,6 +170,27 @@ void add_bench(CLI::App& app) {
     const auto or_off = [](uint64_t bytes) { return bytes > 0 ? static_cast<int64_t>(bytes) : -1; };
     if (cache->count() > 0) chosen.client.value_cache_bytes = or_off(chosen.value_cache_bytes);
     run_bench(chosen);
+  });
+}
+
+void add_fill(CLI::App& app) {
+  struct Fill {
+    Job job{.clients = 4, .in_flight = 8192};
+    uint32_t from = 0;
+    bool json = false;
+  };
+  CLI::App& command = *app.add_subcommand("fill", "Store many new keys quickly, for `bench --no-load`");
+  const auto state = std::make_shared<Fill>();
+  cli::add_config_option(command);
+  add_key_options(command, state->job);
+  add_name_options(command, state->job);
+  add_number(command, "--from", state->from, 0, 4e9, "The first key's number, to resume");
+  add_number(command, "--in-flight", state->job.in_flight, 1, 1e6, "Of each client");
+  command.add_flag("--json", state->json, "Print each line as a JSON object");
+  on_run(command, state, [](const Fill& chosen) {
+    check_names(chosen.job);
+    fill(chosen.job, chosen.from, tessera_driver({}),
+         [&](const Json& figures) { print_figures("fill", figures, chosen.json); });
   });
 }
 
@@ -297,6 +331,7 @@ void add_measure(CLI::App& app) {
 
 void add_commands(CLI::App& app) {
   add_bench(app);
+  add_fill(app);
   add_compare(app);
   add_demo(app);
   add_measure(app);

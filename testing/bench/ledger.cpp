@@ -53,6 +53,11 @@ void Ledger::join_as(uint32_t client) {
   keys_.map_ahead();
 }
 
+Stamp Ledger::stamp_before_runs() {
+  // An hour ago, since that ledger may be on a machine whose clock is behind.
+  return Stamp{static_cast<uint64_t>((unix_seconds(now()) - 3600) * 1e6) << kLowBits};
+}
+
 Ledger::Moment Ledger::start_of(Stamp stamp) const {
   return low_bits((static_cast<uint64_t>(stamp) >> kLowBits) - wall_clock_us_, kTimeBits);
 }

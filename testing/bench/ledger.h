@@ -39,6 +39,8 @@ class Ledger {
   // With `inherits`, keys start with values of an earlier run. Make the ledger before forking the clients.
   Ledger(uint32_t keys, uint32_t clients, bool inherits);
   void join_as(uint32_t client);
+  // For a value that any later ledger inherits.
+  static Stamp stamp_before_runs();
 
   void prefetch(uint32_t key) const { __builtin_prefetch(&keys_[key]); }
   Floor floor(uint32_t key) const { return keys_[key].floor.load(); }

@@ -63,6 +63,20 @@ TEST(Bench, ChecksWhatAnEarlierRunLoaded) {
   EXPECT_THAT(ran.err, HasSubstr("bench:000000000000000000"));
 }
 
+TEST(Fill, StoresTheRangeThatABenchThenChecks) {
+  const support::LocalCluster cluster;
+  const Arguments keys{"--keys", "2000", "--value-size", "16", "--clients", "3"};
+  const Arguments reread = Arguments{"bench", "--no-load", "--reads", "1", "--sweep", "--seconds", "0.2"} + keys;
+  const Ran upper = cluster.tessera(Arguments{"fill", "--from", "700", "--in-flight", "100"} + keys);
+  ASSERT_EQ(upper.code, 0) << upper;
+  EXPECT_THAT(upper.out, HasSubstr("stored=1300 resume_from=2000"));
+  EXPECT_EQ(cluster.tessera({"get", "bench:0000000000000002bb"}).code, 1);
+  EXPECT_EQ(cluster.tessera({"get", "bench:0000000000000002bc"}).code, 0);
+
+  ASSERT_EQ(cluster.tessera({"fill", "--keys", "700", "--value-size", "16"}).code, 0);
+  EXPECT_EQ(cluster.tessera(reread).code, 0);
+}
+
 TEST(Bench, RefusesBadInput) {
   for (const Arguments& flags : std::vector<Arguments>{{"--keys", "0"},
                                                        {"--reads", "nan"},
