@@ -51,7 +51,8 @@ class Filler {
   // False if it has to wait for answers.
   bool put(uint32_t key) {
     if (in_flight_ == job_.in_flight) return false;
-    if (!driver_->submit({TESSERA_PUT, key, content_.key(key), content_.value(key, stamp_, job_.value_size)})) {
+    if (!driver_->submit(
+            {TESSERA_PUT, key, content_.key(key), content_.value(key, stamp_, job_.value_size)})) {
       ++progress_.busy;
       return false;
     }
@@ -133,7 +134,8 @@ Json describe(const Job& job, std::span<const Progress> clients, Nanos elapsed) 
 
 }  // namespace
 
-void fill(const Job& job, uint32_t from, const Connect& connect, const std::function<void(const Json&)>& report) {
+void fill(const Job& job, uint32_t from, const Connect& connect,
+          const std::function<void(const Json&)>& report) {
   const Shared<Progress> progress(job.clients);
   const Shared<FirstMessage> first_failure;
   const Nanos began = now();

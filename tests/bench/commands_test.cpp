@@ -66,7 +66,8 @@ TEST(Bench, ChecksWhatAnEarlierRunLoaded) {
 TEST(Fill, StoresTheRangeThatABenchThenChecks) {
   const support::LocalCluster cluster;
   const Arguments keys{"--keys", "2000", "--value-size", "16", "--clients", "3"};
-  const Arguments reread = Arguments{"bench", "--no-load", "--reads", "1", "--sweep", "--seconds", "0.2"} + keys;
+  const Arguments reread =
+      Arguments{"bench", "--no-load", "--reads", "1", "--sweep", "--seconds", "0.2"} + keys;
   const Ran upper = cluster.tessera(Arguments{"fill", "--from", "700", "--in-flight", "100"} + keys);
   ASSERT_EQ(upper.code, 0) << upper;
   EXPECT_THAT(upper.out, HasSubstr("stored=1300 resume_from=2000"));

@@ -20,6 +20,7 @@ std::vector<Story> stories() {
   std::ranges::move(wait_stories(), std::back_inserter(all));
   std::ranges::move(deed_stories(), std::back_inserter(all));
   std::ranges::move(batch_stories(), std::back_inserter(all));
+  std::ranges::move(insert_stories(), std::back_inserter(all));
   std::ranges::move(doubt_stories(), std::back_inserter(all));
   std::ranges::move(notice_stories(), std::back_inserter(all));
   std::ranges::move(sync_stories(), std::back_inserter(all));

@@ -25,6 +25,7 @@ std::vector<Story> write_stories();
 std::vector<Story> deed_stories();
 // The gets and puts of a tick, and puts that wait in their batch.
 std::vector<Story> batch_stories();
+std::vector<Story> insert_stories();
 // Writes whose fate is in doubt, and the same client's next ones.
 std::vector<Story> doubt_stories();
 // What a sync covers beyond its own key, and the losses that it must hear of.

@@ -28,6 +28,10 @@ bool BatchedPut::choose_way(const Party& at) {
   const Hint* hint = at.cluster.hints().find(hash_);
   is_remembered_ = hint != nullptr && layout.index().holds(hint->index);
   if (is_remembered_) seen_ = hint->sighting();
+  if (is_blind && !is_remembered_ && at.shard->log().inserts().is_loading()) {
+    way_ = Way::kNew;
+    return true;
+  }
   if (is_blind) {
     const bool is_sole_writer = is_remembered_ && hint->own_versions > 1 && hint->held_epoch != 0;
     way_ = is_sole_writer && has_held_number(at, *hint) ? Way::kHeld : Way::kDeed;
@@ -52,6 +56,10 @@ void BatchedPut::claim(const Party& at, Round& round) {
 void BatchedPut::ask(const Party& at, VerbRun& run, int64_t now_ms) {
   const Route& to = *at.route;
   if (way_ == Way::kHeld) verb_ = run.read(to.slot_address(seen_.index), kWordBytes);
+  if (way_ == Way::kNew) {
+    verb_ = run.verbs();
+    for (uint32_t i = 0; i < kUsualBuckets; ++i) run.read(to.slot_address(bucket_starts_[i]), kBucketBytes);
+  }
   if (way_ != Way::kDeed) return;
   verb_ = entry_.latch.take(run, to, hash_, bucket_starts_[0], now_ms);
   if (is_remembered_) return read_slots(to, run, seen_.index, 1);
@@ -77,19 +85,25 @@ void BatchedPut::see_slot(const Party& at, const VerbRun& run) {
                     deed_names_key(run.body(verb + 1), seen_.slot, hash_);
 }
 
-void BatchedPut::see_buckets(const Party& at, const VerbRun& run) {
+uint32_t BatchedPut::verb_of_bucket(const Route& to, uint32_t bucket) const {
+  if (way_ == Way::kNew) return verb_ + bucket;
   uint32_t verb = verb_ + 1;
-  for (const SlotIndex start : bucket_starts_) {
-    const bool has_deeds = at.route->layout.has_deed(start);
+  for (uint32_t i = 0; i < bucket; ++i) verb += to.layout.has_deed(bucket_starts_[i]) ? 2 : 1;
+  return verb;
+}
+
+void BatchedPut::see_buckets(const Party& at, const VerbRun& run) {
+  for (uint32_t i = 0; i < buckets_read(); ++i) {
+    const SlotIndex start = bucket_starts_[i];
+    const uint32_t verb = verb_of_bucket(*at.route, i);
     if (const auto seen = first_candidate(*at.route, start, run.body(verb), hash_)) {
       seen_ = *seen;
       has_slot_ = true;
       deed_names_key_ =
-          has_deeds &&
+          way_ == Way::kDeed && at.route->layout.has_deed(start) &&
           deed_names_key(run.body(verb + 1) + ((seen_.index - start) * sizeof(Deed)), seen_.slot, hash_);
       return at.shard->log().inserts().note_unforeseen_save();
     }
-    verb += has_deeds ? 2 : 1;
   }
 }
 
@@ -97,11 +111,9 @@ void BatchedPut::pass_on_sight(const Party& at, Write& write, const VerbRun& run
   if (way_ == Way::kClaim) return write.take_over_claim();
   if (deed_names_key_) at.cluster.hints().note(hash_, seen_);
   if (has_slot_) return write.take_over_slot();
+  if (buckets_read() < kKeyBuckets) return write.take_over();
   std::array<Slice, kKeyBuckets> buckets;
-  for (uint32_t i = 0, verb = verb_ + 1; i < kKeyBuckets; ++i) {
-    buckets[i] = run.slice(verb);
-    verb += at.route->layout.has_deed(bucket_starts_[i]) ? 2 : 1;
-  }
+  for (uint32_t i = 0; i < kKeyBuckets; ++i) buckets[i] = run.slice(verb_of_bucket(*at.route, i));
   write.take_over_buckets(std::move(buckets));
 }
 
@@ -169,18 +181,22 @@ bool BatchedPut::take_number(const Party& at) {
   return true;
 }
 
+bool BatchedPut::has_room_to_log(const Party& at) {
+  if (!has_version_left()) return false;
+  frame_size_ = frame_bytes(planned_record(*at.route).size());
+  if (!at.shard->log().has_room(at.route, frame_size_, ticket_)) return false;
+  ticket_.give_back();
+  return true;
+}
+
 bool BatchedPut::prepare(const Party& at) {
   if (requests_.empty() || Contention::is_wanted(*at.shard, hash_) || !take_number(at)) return false;
   plan(at, &kUnread, seen_);
-  if (has_plain_plan() && has_version_left()) {
-    frame_size_ = frame_bytes(planned_record(*at.route).size());
-    if (at.shard->log().has_room(at.route, frame_size_, ticket_)) {
-      ticket_.give_back();
-      if (has_deed()) TESSERA_PROBE("deed used");
-      if (way_ == Way::kHeld) TESSERA_PROBE("held number used in a batch");
-      if (way_ == Way::kClaim) TESSERA_PROBE("slot claimed in a batch");
-      return true;
-    }
+  if (has_plain_plan() && has_room_to_log(at)) {
+    if (has_deed()) TESSERA_PROBE("deed used");
+    if (way_ == Way::kHeld) TESSERA_PROBE("held number used in a batch");
+    if (way_ == Way::kClaim) TESSERA_PROBE("slot claimed in a batch");
+    return true;
   }
   if (way_ != Way::kClaim) number_.forget();
   return false;

@@ -12,9 +12,11 @@ class BatchedPut final : public KeyWrites, public Pooled {
  public:
   // Where its number is to come from.
   enum class Way : uint8_t {
-    kDeed,   // It takes the key's latch, and behind that reads the slot and its deed.
-    kHeld,   // This client wrote the slot's last version, and has kept the next number.
-    kClaim,  // A conditional put claims the slot as the client last saw it.
+    kDeed,    // It takes the key's latch, and behind that reads the slot and its deed.
+    kHeld,    // This client wrote the slot's last version, and has kept the next number.
+    kClaim,   // A conditional put claims the slot as the client last saw it.
+    kNew,     // The key is likely to be new, so it reads only the usual buckets, and takes no latch.
+    kInsert,  // It has found no slot of the key, and claims an empty one in a second round.
   };
 
   BatchedPut(const Submission& first, uint32_t its_order) : KeyWrites(first), order(its_order) {}
@@ -49,6 +51,16 @@ class BatchedPut final : public KeyWrites, public Pooled {
   // Gives the requests their results.
   void end_as_published(const Party& at, SlotAt published);
 
+  // inserts.cpp
+  // Whether the first round has shown an empty slot and no sign of the key, and the put may now claim that.
+  bool plan_insert(const Party& at, const VerbRun& run);
+  // These make the second round. The READs must follow the claim.
+  void claim_empty_slot(const Party& at, Round& round);
+  void ask_for_rivals(const Party& at, VerbRun& run);
+  // As prepare(), if the home has shown the epoch behind that round.
+  bool prepare_insert(const Party& at, const VerbRun& run);
+  void pass_on_insert(Write& write, const VerbRun& run) const;
+
   // These two are about the holder of the latch, as the run has shown it. A rival is a plain put of this key
   // that is likely to be published soon. Only speed rests on them.
   bool has_rival(const Party& at, const VerbRun& run, int64_t now_ms) const;
@@ -80,6 +92,10 @@ class BatchedPut final : public KeyWrites, public Pooled {
   bool has_deed() const { return deed_names_key_ && (entry_.latch || TESSERA_MUTANT(deed_without_latch)); }
   bool take_number(const Party& at);
   bool has_plain_plan() const;
+  bool has_room_to_log(const Party& at);
+  // Which of the first round's verbs has read the bucket.
+  uint32_t verb_of_bucket(const Route& to, uint32_t bucket) const;
+  uint32_t buckets_read() const { return way_ == Way::kNew ? kUsualBuckets : kKeyBuckets; }
 
   Way way_ = Way::kDeed;
   bool is_remembered_ = false;  // Its hint has named the slot.

@@ -77,6 +77,7 @@ void PutBatch::after_slots() {
   const bool may = may_log();
   const int64_t now_ms = cluster().peers().sender().clock().unix_ms(cluster().env().now());
   PooledVector<Put> waiting;
+  PooledVector<Put> inserts;
   new_round();
   for_each_put([&](Put& put) {
     put->note_latch(party(), *link_, slots_);
@@ -86,7 +87,9 @@ void PutBatch::after_slots() {
       return true;
     }
     put->report_stale_latch(party(), slots_, now_ms);
-    if (may && put->has_rival(party(), slots_, now_ms)) {
+    if (may && put->plan_insert(party(), slots_)) {
+      inserts.push_back(std::move(put));
+    } else if (may && put->has_rival(party(), slots_, now_ms)) {
       put->begin_to_wait();
       waiting.push_back(std::move(put));
     } else {
@@ -101,6 +104,10 @@ void PutBatch::after_slots() {
     engine()
         .adopt_batch(std::make_unique<WaitingPuts>(shared_party(), std::move(waiting)))
         .wait(!puts_.empty());
+  if (!inserts.empty())
+    engine()
+        .adopt_batch(std::make_unique<PutBatch>(shared_party()))
+        .claim_empty_slots(std::move(inserts), link_);
   await_commits();
 }
 

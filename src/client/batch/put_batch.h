@@ -1,9 +1,9 @@
 // The puts that start together on one shard, as one row. They find their slots in one VerbRun, and their
 // records share a Commit, so that each epoch is read once for them all.
 //
-// It only reports a put that it has seen published. One that finds a rival at work joins the WaitingPuts. Any
-// other leaves as a Write, at the step that it has reached, so conflicts, inserts and doubts are settled only
-// there.
+// It only reports a put that it has seen published. One that finds a rival at work joins the WaitingPuts.
+// Puts of new keys need one more round, and go on in a batch of their own. Any other leaves as a Write, at
+// the step that it has reached, so conflicts and doubts are settled only there.
 #pragma once
 
 #include "client/batch/put_row.h"
@@ -31,6 +31,10 @@ class PutBatch final : public PutRow {
   void end_step();
   void await_commits();
   void step_commits();
+
+  // inserts.cpp
+  void claim_empty_slots(PooledVector<Put> puts, std::shared_ptr<Link> link);
+  void after_insert_claims();
 
   std::shared_ptr<Link> link_;  // To the home. The latches are held in its name.
   // One for each chunk. None moves once the records have been logged.

@@ -20,7 +20,14 @@ class InsertLine {
   // Whether an insert may go on now. If not, it calls await_turn().
   bool lets_pass() { return line_.empty() && (pace_ == Duration::zero() || take_turn()); }
   // A write of a key that the client did not remember has found it.
-  void note_unforeseen_save() { credit_ = std::min(credit_ + kInsertsForASave, kMostCredit); }
+  void note_unforeseen_save() {
+    credit_ = std::min(credit_ + kInsertsForASave, kMostCredit);
+    inserts_in_a_row_ = 0;
+  }
+  // A batch's put of such a key has not.
+  void note_insert() { ++inserts_in_a_row_; }
+  // Whether the next such put is likely to be an insert too.
+  bool is_loading() const { return inserts_in_a_row_ >= kInsertsForASave; }
   // Whether one more might not end in time. Loaders go on until all that they have in flight is in the
   // slowest shard's line. `other_writes` may turn out to be inserts too.
   bool is_long(Time now, uint64_t other_writes) const;
@@ -51,6 +58,7 @@ class InsertLine {
   // A refusal cannot tell an insert from such a save. So a client that makes those may have so many more
   // inserts wait, however long the line is. A loader earns none.
   uint64_t credit_ = 0;
+  uint64_t inserts_in_a_row_ = 0;
   Time overdue_at_ = Time::min();  // When an insert last went without its turn.
   bool calling_ = false;
   Scope tasks_;

@@ -129,9 +129,15 @@ Cause report_slot(Shard& shard, const Route& route, std::optional<SlotIndex> dam
 void BucketAnchors::read(Round& round, Link& home, const Route& route, KeyHash hash) {
   starts_ = route.layout.buckets(hash);
   for (size_t i = 0; i < starts_.size(); ++i) {
-    round.read(home, route.layout.locate(route.home().copy, route.layout.anchor(starts_[i])),
+    round.read(home, route.anchor_address(starts_[i]),
                mutable_bytes_in(std::span(&anchors_[i * kBucketSlots], kBucketSlots)));
   }
+}
+
+void BucketAnchors::assign(const BucketStarts& starts, const BucketBytes& read) {
+  starts_ = starts;
+  for (size_t i = 0; i < read.size(); ++i)
+    std::memcpy(&anchors_[i * kBucketSlots], read[i], kBucketSlots * sizeof(Anchor));
 }
 
 bool BucketAnchors::vouch_for(SlotAt seen) const {

@@ -14,17 +14,22 @@ constexpr Cause kDamagedIndex{TESSERA_UNAVAILABLE,
 // Calls the keeper about a damaged slot, or else about a lost one, and returns why the request must wait.
 Cause report_slot(Shard& shard, const Route& route, std::optional<SlotIndex> damaged);
 
+using BucketStarts = std::array<SlotIndex, kKeyBuckets>;
+using BucketBytes = std::array<const char*, kKeyBuckets>;
+
 // The anchors of a key's buckets. Before the key counts as absent, they or the records must vouch for every
 // slot there.
 class BucketAnchors {
  public:
   void read(Round& round, Link& home, const Route& route, KeyHash hash);
+  // The same from READs that have been answered.
+  void assign(const BucketStarts& starts, const BucketBytes& read);
   bool vouch_for(SlotAt seen) const;
   // Damage that passes a slot's check can make it look like a lost one. A keeper repairs that.
   bool only_seems_lost(SlotAt seen, uint32_t fingerprint) const;
 
  private:
-  std::array<SlotIndex, kKeyBuckets> starts_;
+  BucketStarts starts_;
   std::array<Anchor, kPlaces> anchors_;
 };
 

@@ -33,6 +33,9 @@ struct Route {
   const Replica& home() const { return replicas.front(); }
   std::span<const Replica> standbys() const { return std::span(replicas).subspan(1); }
   RegionOffset slot_address(SlotIndex index) const { return layout.locate(home().copy, layout.slot(index)); }
+  RegionOffset anchor_address(SlotIndex index) const {
+    return layout.locate(home().copy, layout.anchor(index));
+  }
   std::optional<RegionOffset> deed_address(SlotIndex index) const {
     return layout.has_deed(index) ? std::optional(layout.locate(home().copy, layout.deed(index)))
                                   : std::nullopt;

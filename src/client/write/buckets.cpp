@@ -2,12 +2,11 @@
 
 namespace tessera {
 
-void Buckets::assign(const Route& route, KeyHash hash, const std::array<Slice, kKeyBuckets>& read) {
+void Buckets::assign(const Route& route, KeyHash hash, const BucketStarts& starts, const BucketBytes& read) {
   mask_ = route.home().mask;
   fingerprint_ = hash.fingerprint();
-  starts_ = route.layout.buckets(hash);
-  for (size_t i = 0; i < size(); ++i)
-    words_[i] = load<Word>(read[i / kBucketSlots].data + (i % kBucketSlots * kWordBytes));
+  starts_ = starts;
+  for (size_t i = 0; i < read.size(); ++i) std::memcpy(&words_[i * kBucketSlots], read[i], kBucketBytes);
 }
 
 bool Buckets::intact(bool restores) const {
@@ -31,6 +30,21 @@ std::vector<SlotAt> Buckets::strays(const BucketAnchors& anchors) const {
     if (!anchors.vouch_for((*this)[i])) strays.push_back((*this)[i]);
   }
   return strays;
+}
+
+bool Buckets::has_rival() const {
+  return std::ranges::any_of(words_, [&](Word word) { return is_rival(Slot(word ^ mask_)); });
+}
+
+bool Buckets::admit_insert(SlotIndex claimed, const BucketAnchors& anchors) const {
+  if (TESSERA_MUTANT(no_recheck)) return true;
+  for (size_t i = 0; i < size(); ++i) {
+    const SlotAt seen = (*this)[i];
+    // Anchors vouch only for a slot that is intact.
+    if (!anchors.vouch_for(seen) || seen.slot.lost() || (is_rival(seen.slot) && seen.index != claimed))
+      return false;
+  }
+  return true;
 }
 
 std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {

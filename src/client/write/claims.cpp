@@ -108,19 +108,17 @@ void Write::insert() {
 void Write::after_insert_claim() {
   keep_buckets();
   if (!number_.granted()) return lose_claim();
-  TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
+  search_->buckets.admit_insert(seen_.index, search_->anchors) ? start_commit() : check_neighbours();
 }
 
 void Write::check_rivals() {
   while (search_->next < search_->buckets.size()) {
     const SlotAt rival = search_->buckets[search_->next++];
-    if (rival.index == seen_.index || rival.slot.fingerprint() != hash_.fingerprint() || rival.slot.lost())
-      continue;
+    if (rival.index == seen_.index || !search_->buckets.is_rival(rival.slot) || rival.slot.lost()) continue;
     if (rival.slot.full()) {
       if (is_other_key(rival)) continue;
       return await_record(State::kRival, rival);
     }
-    if (rival.slot.claims() == 0 || TESSERA_MUTANT(ignore_claims)) continue;
     TESSERA_PROBE("insert met a rival claim");
     release_number();
     if (!contention().is_stale(rival)) return back_off();

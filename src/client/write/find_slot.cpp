@@ -91,7 +91,9 @@ void Write::after_buckets() {
 
 // Copies them out of the reply, for a search that may take several steps.
 Write::Search& Write::keep_buckets() {
-  search().buckets.assign(route(), hash_, std::exchange(buckets_, {}));
+  search().buckets.assign(route(), hash_, bucket_starts_,
+                          {buckets_[0].data, buckets_[1].data, buckets_[2].data});
+  buckets_ = {};
   search_->next = 0;
   return *search_;
 }

@@ -66,6 +66,8 @@ class KeyWrites {
   // Makes `plan_`, and gives the requests the results that stand if it is carried out.
   void plan(const Party& at, const Fetched* current, SlotAt seen, const HorizonRead& horizon = {});
   bool plan_has_aged(const Party& at);
+  // Whether a request has reached its deadline since `plan_` was made.
+  bool lost_a_request() const { return plan_.requests != requests_.size(); }
 
   // key_writes.cpp
   // Whether the slot has a version left for what `plan_` writes under `number_`.

@@ -64,7 +64,7 @@ void KeyWrites::tell_the_time(const Party& at, PlanInput& input, Slot slot, cons
 }
 
 void KeyWrites::plan(const Party& at, const Fetched* current, SlotAt seen, const HorizonRead& horizon) {
-  if (current == &kUnread && is_one_lasting_put(requests_) && !at.shard->full() &&
+  if ((current == &kUnread || current == nullptr) && is_one_lasting_put(requests_) && !at.shard->full() &&
       !at.cluster.settings().refills) {
     Outcome outcome;
     plan_lasting_put(requests_.front(), plan_, outcome);

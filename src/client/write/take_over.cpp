@@ -24,6 +24,13 @@ void Write::take_over_claim() {
   after_update_claim();
 }
 
+void Write::take_over_insert(std::array<Slice, kKeyBuckets> buckets, const BucketBytes& anchors) {
+  basis_ = Basis::kAbsence;
+  buckets_ = std::move(buckets);
+  search().anchors.assign(bucket_starts_, anchors);
+  after_insert_claim();
+}
+
 void Write::take_over_record(const Publication& publication, bool has_read_slot) {
   if (has_read_slot) first_ = {seen_, shared_route()};
   after_commit(publication);

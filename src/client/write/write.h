@@ -33,6 +33,7 @@ class Write final : public Row, public KeyWrites {
   void take_over_slot() { see(seen_); }
   void take_over_buckets(std::array<Slice, kKeyBuckets> buckets);
   void take_over_claim();
+  void take_over_insert(std::array<Slice, kKeyBuckets> buckets, const BucketBytes& anchors);
   void take_over_wait(SlotAt first_sight);
   void take_over_record(const Publication& publication, bool has_read_slot);
 
@@ -213,8 +214,6 @@ class Write final : public Row, public KeyWrites {
 
   // record.cpp
   void plan(const Fetched* current, SlotAt seen) { KeyWrites::plan(party(), current, seen, horizon_); }
-  // Whether a request has reached its deadline since `plan_` was made.
-  bool lost_a_request() const { return plan_.requests != requests_.size(); }
   void start_commit();
   std::optional<Publication> step_commit();
   void after_commit(const Publication& publication);
