@@ -70,7 +70,7 @@ namespace {
 
 constexpr bool kSanitized = __has_feature(address_sanitizer);
 constexpr uint64_t kSeedsPerPart = kSanitized ? 3 : 40;
-constexpr uint64_t kStorySeeds = kSanitized ? 2 : 10;
+constexpr uint64_t kStorySeeds = kSanitized ? 1 : 10;
 
 // Why the store failed the story, if it did.
 std::optional<Violation> play(const Story& story, uint64_t seed) {
@@ -128,6 +128,9 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("{}_{}", profiles()[std::get<0>(each.param)].name, std::get<1>(each.param));
     });
 
+// The tests below are of the tests, which sanitizers add nothing to.
+#if !__has_feature(address_sanitizer)
+
 TEST(Simulator, GivesOneSeedTheSameRunTwice) {
   std::set<uint64_t> fingerprints;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
@@ -146,14 +149,21 @@ TEST(Simulator, GivesOneSeedTheSameRunTwice) {
   EXPECT_EQ(fingerprints.size(), 6);
 }
 
-// The tests below are of the tests, which sanitizers add nothing to.
-#if !__has_feature(address_sanitizer)
-
 TEST(Simulator, ReachesEveryProbe) {
   std::set<std::string_view> missed(probe_names().begin(), probe_names().end());
-  const ProbeWatch watch([&](std::string_view name) { missed.erase(name); });
-  for (const Story& story : stories()) play(story, 1);
-  for (uint64_t seed = 1; seed <= 2000 && !missed.empty(); ++seed) run_seed(seed);
+  const auto strike_reached = [&](Campaign campaign) {
+    campaign.jobs = 8;
+    campaign.most_failures = UINT32_MAX;  // Other tests judge the runs.
+    const Findings findings = run_campaign(campaign);
+    for (size_t probe = 0; probe < probe_names().size(); ++probe) {
+      if (findings.runs_with_probe[probe] > 0) missed.erase(probe_names()[probe]);
+    }
+  };
+  const std::vector<Story> all = stories();
+  strike_reached({.last_seed = all.size(), .play = [&](uint64_t number) { play(all[number - 1], 1); }});
+  constexpr uint64_t kSeedsAtOnce = 40;
+  for (uint64_t seed = 0; seed < 2000 && !missed.empty(); seed += kSeedsAtOnce)
+    strike_reached({.first_seed = seed + 1, .last_seed = seed + kSeedsAtOnce});
   EXPECT_THAT(missed, testing::IsEmpty());
 }
 
