@@ -140,6 +140,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [One group and four, on separate machines](one-and-four-groups.md)
 - [The fleet](the-fleet.md)
 - [Where the fleet's time goes](where-the-time-goes.md)
+- [Five billion keys on 40 servers](five-billion-keys.md)
 
 ## Backups and the archive
 

@@ -111,3 +111,8 @@ In that build keepers with long round trips folded more at a time, which may hav
 3. **Plain keys take too many messages.** Their rush takes ten times its limit, and that of placed keys under four times. Fewer homes were not tried, since the links of so few could not carry the load.
 4. **Overload starves writes,** and a crowd of loaders still fills the logs.
 5. The tail is mostly machines that their hosts starve. Game servers cannot hand their work to others, so nothing was built for that.
+
+## After quicker failovers and rebuilds
+
+**The question.** What is the top rate of 1,800 encrypted clients on 40 servers, and what binds it? At 70% of it, is the p99 normal within 10 s when a home is destroyed, another is cut off, and a keeper dies, and is a recorded history right through all three?
+The changes to failovers and rebuilds were made on shaped links of one machine, which cannot carry that many clients.
