@@ -164,6 +164,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [One path for every command in the gateway](gateway-one-path.md)
 - [Several keys in the gateway](gateway-several-keys.md)
 - [Runs of pipelined commands](gateway-runs.md)
+- [One thread owns a contended key](gateway-owners.md)
 - [Collections, and format 5](collections.md)
 - [The gateway's password, and its flushes](gateway-password-and-flush.md)
 - [Restarting a gateway under load](gateway-restart.md)

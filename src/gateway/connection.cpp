@@ -347,8 +347,7 @@ void Connection::pass(size_t bytes) {
 
 // A client that may have gone, and one that is about to be cut off, start one command at a time.
 bool Connection::may_begin_run(const Envelope& envelope) const {
-  return answered() && !envelope.id && !session_.multi.open && !end_of_input_ && !has_noted_close_ &&
-         !stopped_at_;
+  return !envelope.id && !end_of_input_ && !has_noted_close_ && !stopped_at_;
 }
 
 bool Connection::end_run() {
@@ -451,9 +450,10 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (session_.starting.fingerprint.writes && answered()) ledger_.take_place();
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
-  if (verdict == Guard::Verdict::kRun && may_begin_run(envelope) &&
-      run_.begin({&command, args}, in_.bytes(), pipelined))
-    return false;
+  if (verdict == Guard::Verdict::kRun && command.on_keys() && ledger_.is_writes_turn() && answered()) {
+    session_.rivalry.begin_write(command.keys_in(args)[0], now());
+    if (pipelined && may_begin_run(envelope) && run_.begin(in_.bytes())) return false;
+  }
   const bool taken =
       verdict == Guard::Verdict::kRepeat ? refuse(Guard::kRepeatError, envelope) : start(command, envelope);
   if (taken || window_.in_mid_command()) guard_.note_taken(session_.starting, verdict);

@@ -50,6 +50,8 @@ Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients, 
 Server::~Server() {
   listener_.reset();
   for (Worker& worker : workers_) worker.stop();
+  // One may still be posting to another's loop.
+  for (Worker& worker : workers_) worker.join();
 }
 
 void Server::accept(net::Descriptor socket) {
@@ -83,6 +85,7 @@ void Server::collect(metrics::Page& page) const {
   counter("commands", "Commands received.", shared_.commands);
   counter("runs", "Runs of pipelined commands that were committed together.", shared_.runs.applied());
   counter("failed_runs", "Runs that ended as UNKNOWN, or went command by command.", shared_.runs.failed());
+  counter("handed_over", "Writes of contended keys that another thread carried out.", shared_.handed_over);
   counter("unavailable", "Requests that ended as UNAVAILABLE.", shared_.unavailable);
   counter("unknown", "Writes that ended as UNKNOWN.", shared_.unknown);
   counter("wrong_passwords", "Failed attempts to authenticate.", shared_.wrong_passwords);

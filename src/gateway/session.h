@@ -4,6 +4,7 @@
 #include "gateway/blocking/blocker.h"
 #include "gateway/command/multi.h"
 #include "gateway/execute/channel.h"
+#include "gateway/execute/rivalry.h"
 #include "gateway/memory.h"
 #include "gateway/pubsub/outbox.h"
 #include "gateway/pubsub/subscriptions.h"
@@ -37,6 +38,7 @@ struct Session {
   Interpreter& interpreter;
   Guard& guard;
   const uint64_t id;
+  Rivalry rivalry{shared, id};
   Protocol protocol = Protocol::kResp2;
   bool authenticated = shared.settings.password.empty();
   std::string name;

@@ -35,6 +35,9 @@ struct Settings {
   // journal/gateway-password-and-flush.md.
   bool allow_flush = false;
 
+  // Writers of a key count as rivals if they come within this time, or within that of a usual write.
+  Duration least_rivalry = 1ms;
+
   // The parts of `buffer_bytes`. The rest is for the program itself, for the clients' connections to the
   // servers, and for what the allocator keeps.
   uint64_t budget_bytes() const { return buffer_bytes / 2; }
@@ -61,6 +64,7 @@ struct Shared {
   std::atomic<uint64_t> accepted = 0;
   std::atomic<uint64_t> rejected = 0;
   std::atomic<uint64_t> commands = 0;
+  std::atomic<uint64_t> handed_over = 0;
   std::atomic<uint64_t> unavailable = 0;
   std::atomic<uint64_t> unknown = 0;
   std::atomic<uint64_t> wrong_passwords = 0;

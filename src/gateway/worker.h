@@ -23,6 +23,7 @@ class Worker {
   size_t load() const { return load_; }
   // Lets the connections finish the commands that have begun.
   void stop();
+  void join() { thread_.join(); }
 
   // These are up to a second old.
   tessera_stats stats() const;
@@ -35,7 +36,7 @@ class Worker {
 
   Shared& shared_;
   net::Loop loop_;
-  Courier courier_{loop_, shared_.couriers};
+  Courier courier_{loop_, shared_.couriers, shared_.memory};
   Backend* backend_ = nullptr;
   Interpreter interpreter_{shared_.memory};
   std::map<uint64_t, Connection> connections_;

@@ -99,6 +99,19 @@ TEST_F(Runs, OneEndsBeforeWhatIsDifferentInAnExec) {
   }
 }
 
+TEST(RunsAndRivals, OneEndsBeforeAKeyThatAnotherConnectionIsWriting) {
+  const InProcess gateway({.timeout_ms = 60'000, .least_rivalry = 1h});
+  RawClient rival = gateway.connect();
+  RawClient client = connect_unguarded(gateway);
+  ASSERT_EQ(rival("SET k8 0"), kOk);
+  store::stall_writes_of("k0");
+  send(client, sets("k", 12));
+  ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
+  EXPECT_EQ(store::stalled_writes(), 8);
+  store::release_writes();
+  EXPECT_THAT(replies(client, 12), testing::Each(kOk));
+}
+
 TEST_F(Runs, ARefusedOneGoesCommandByCommand) {
   const Lines all = pipeline(redis, sets("a", 4) + Lines{"SET full:b 1", "INCR n", "INCR n"} + sets("c", 4));
   EXPECT_THAT(all, testing::ElementsAre(kOk, kOk, kOk, kOk, is_error("OOM"), integer(1), integer(2), kOk, kOk,
@@ -279,10 +292,9 @@ TEST(RecentWriters, ARivalIsAnotherWriterOfTheSameKeyOfLate) {
   RecentWriters writers;
   const Time now = Time() + 1s;
   writers.note(7, 1, now);
-  EXPECT_TRUE(writers.has_rival(7, 2, now + 1ms, 2ms));
-  EXPECT_FALSE(writers.has_rival(7, 1, now + 1ms, 2ms));
-  EXPECT_FALSE(writers.has_rival(8, 2, now + 1ms, 2ms));
-  EXPECT_FALSE(writers.has_rival(7, 2, now + 3ms, 2ms));
+  EXPECT_EQ(writers.since_rival(7, 2, now + 16ms), 16ms);
+  EXPECT_EQ(writers.since_rival(7, 1, now + 16ms), Duration::max());
+  EXPECT_EQ(writers.since_rival(8, 2, now + 16ms), Duration::max());
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // Whom a write waits for. Nothing here has a second thread, or depends on how fast it runs.
 #include "gateway/execute/turn.h"
-#include "gateway/pubsub/courier.h"
+#include "gateway/execute/courier.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
@@ -24,7 +24,7 @@ class Turns : public testing::Test {
   net::Loop loop;
   Shared shared{Settings()};
   std::vector<Courier*> couriers;
-  Courier courier{loop, couriers};
+  Courier courier{loop, couriers, shared.memory};
   Backend backend{loop, Client(), courier};
 };
 

@@ -67,6 +67,7 @@ struct Pending {
   bool is_stalled = false;
   bool has_given_up = false;
   uint64_t loss_mark = 0;
+  const tessera_client* client = nullptr;
 
   std::vector<std::string> all_keys() const {
     if (steps.empty()) return {key};
@@ -108,6 +109,7 @@ struct Data {
   std::set<std::pair<std::string, std::string>> spent_ids;  // With their keys.
   std::set<std::pair<std::string, std::string>> declined_ids;
   std::map<std::string, std::optional<Stored>> late_changes;
+  std::map<std::string, const tessera_client*> late_writers;
   bool doubts_writes = false;
   std::optional<std::string> stalling;
   std::set<std::string> stalled_keys;
@@ -280,15 +282,20 @@ struct Data {
       return notice(pending);
     if (!writes(pending)) return pending.steps.empty() ? run_on_key(pending) : transact(pending);
     const bool is_late = doubts_writes || (pending.request.op == TESSERA_PUT && pending.touches("late:"));
+    // Another client's write that changes nothing leaves the doubt as it is.
+    const bool only_settles =
+        pending.request.op == TESSERA_UPDATE && pending.request.update_context == nullptr;
     std::map<std::string, std::optional<Stored>> before;
     for (const std::string& key : pending.all_keys()) {
-      if (late_changes.contains(key)) exchange(key, late_changes.extract(key).mapped());
+      if (late_changes.contains(key) && (!only_settles || late_writers[key] == pending.client))
+        exchange(key, late_changes.extract(key).mapped());
       if (is_late) before[key] = stored(key);
     }
     tessera_result result = pending.steps.empty() ? run_on_key(pending) : transact(pending);
     for (auto& [key, old] : before) {
       if (stored(key) == old) continue;
       late_changes[key] = exchange(key, std::move(old));
+      late_writers[key] = pending.client;
       result.status = TESSERA_UNKNOWN;
     }
     if (pending.touches("item:") && result.status <= TESSERA_CONFLICT) result.cursor = pending.loss_mark;
@@ -406,6 +413,7 @@ void tessera_close(tessera_client* client) { delete client; }
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
   Pending pending = copy_of(*request);
+  pending.client = client;
   client->data->note_submitted(pending);
   if (request->op == TESSERA_DELETE && pending.touches("freeze:")) client->data->freeze();
   pending.has_given_up = pending.is_brief() && pending.touches("slow:");

@@ -60,7 +60,6 @@ class Backend {
   bool has_line() const { return !line_.empty(); }
   // Keeps the key in `unsettled` until this client's unknown writes of it can no longer be applied.
   void settle(Bytes key, UnsettledKeys& unsettled);
-  bool is_settling(const std::string& key) const { return settling_.contains(key); }
 
   // The cluster's Unix time, by which keys expire.
   int64_t time_ms() { return poll_time_ms_ ? *poll_time_ms_ : client_.time_ms(); }

@@ -58,8 +58,21 @@ void Batch::begin(Session& session, Form form) {
   changed_key_.reset();
   gave_up_ = status_ = TESSERA_OK;
   replies_.clear();
-  replies_charge_ = Charge(session.memory);
+  return_to_session();
 }
+
+void Batch::leave_thread() {
+  cells_.release();
+  replies_charge_ = {};
+}
+
+void Batch::enter_thread(Account& memory) {
+  memory_ = &memory;
+  replies_charge_ = Charge(memory);
+  if (!replies_.empty()) replies_charge_.set(replies_.capacity());
+}
+
+void Batch::return_to_session() { enter_thread(session_->memory); }
 
 void Batch::retire(Output& out) {
   if (posts_.empty()) {
@@ -86,6 +99,7 @@ tessera_request Batch::request() {
     request = {.op = TESSERA_TRANSACTION, .steps = steps.data(), .step_count = steps.size()};
   }
   if (!writes() && footprint_.watched_keys().empty()) return request;
+  repeats_in_vain_ = session_->ledger.may_repeat_in_vain(footprint_);
   if (make_blind(steps)) {
     way_ = Way::kBlind;
     is_put_ = request.op == TESSERA_PUT;
@@ -107,7 +121,7 @@ tessera_request Batch::request() {
 bool Batch::make_blind(std::span<tessera_request> steps) const {
   // Only a function can decline a request id, or check a watch.
   if (!request_id_.empty() || !footprint_.watched_keys().empty()) return false;
-  if (session_->ledger.may_repeat_in_vain(footprint_)) return false;  // It is refused when it runs.
+  if (repeats_in_vain_) return false;  // It is refused when it runs.
   for (const auto& [call, keys] : footprint_.parts()) {
     const auto& [command, args] = call;
     if (command->blind == nullptr) return false;
@@ -141,11 +155,10 @@ tessera_action Batch::run(Cells::Items items) {
   const auto give_up = [&](uint32_t status, const Overrun& overrun) {
     gave_up_ = status;
     changed_key_.reset();
-    session_->batch_time_ms.reset();
+    if (!is_on_one_cell()) session_->batch_time_ms.reset();
     cells_.release();
     drop_replies();
-    Reply reply(replies_, session_->protocol);
-    session_->guard.reply_with_error(sending_, overrun.what(), reply);
+    replies_ = overrun.what();
     return TESSERA_KEEP;
   };
   gave_up_ = TESSERA_OK;
@@ -158,7 +171,7 @@ tessera_action Batch::run(Cells::Items items) {
     Reply(replies_, session_->protocol).null_array();
     return TESSERA_KEEP;
   }
-  if (way_ == Way::kFunction && session_->ledger.may_repeat_in_vain(footprint_))
+  if (way_ == Way::kFunction && repeats_in_vain_)
     return give_up(TESSERA_INVALID, Overrun(Unsynced::kNoRepeat));
   try {
     run_commands(items);
@@ -192,22 +205,26 @@ bool Batch::pops_for_nobody() const {
 
 void Batch::run_commands(Cells::Items items) {
   // The client counts the values of an answer itself. A write keeps its values, and writes them once more.
-  cells_.load(items, session_->memory, way_ == Way::kFunction ? 2 * value_bytes(items) : 0);
-  session_->batch_time_ms = items.empty() ? session_->now_ms() : items[0]->latest_ms;
+  cells_.load(items, *memory_, way_ == Way::kFunction ? 2 * value_bytes(items) : 0);
   // The replies to a write that has been applied must not fail. They are smaller than its commands.
   Reply reply(replies_, session_->protocol, room_, way_ == Way::kBlind ? nullptr : &replies_charge_);
-  if (form_ == Form::kExec) reply.array(footprint_.parts().size());
-  session_->batch_posts = &posts_;
-  session_->interpreter.renew_budget();
-  for (const auto& [call, keys] : footprint_.parts()) {
-    if (form_ == Form::kOneKey && call.command->on_each_key()) {
-      apply(*call.command, call.args, cells_.at(0), reply);
-    } else {
-      apply_whole(call, cells_, *session_, reply);
-    }
+  const auto check_limits = [&] {
     if (way_ != Way::kBlind) cells_.check_memory();
     if (reply.overflowed() && room_ < kMaxReplyBytes) throw Shortage();
     check_whole(reply);
+  };
+  if (is_on_one_cell()) {
+    const Call& call = footprint_.parts()[0].call;
+    apply(*call.command, call.args, cells_.at(0), reply);
+    return check_limits();
+  }
+  if (form_ == Form::kExec) reply.array(footprint_.parts().size());
+  session_->batch_time_ms = items.empty() ? session_->now_ms() : items[0]->latest_ms;
+  session_->batch_posts = &posts_;
+  session_->interpreter.renew_budget();
+  for (const auto& [call, keys] : footprint_.parts()) {
+    apply_whole(call, cells_, *session_, reply);
+    check_limits();
   }
   session_->batch_time_ms.reset();
 }
@@ -279,7 +296,9 @@ void Batch::finish(const tessera_result& result, size_t room) {
     run_on_answer(result);
   }
   cells_.release();
-  if (gave_up_ != TESSERA_OK) status_ = gave_up_;
+  if (gave_up_ == TESSERA_OK) return;
+  status_ = gave_up_;
+  session_->guard.reply_with_error(sending_, std::exchange(replies_, {}), reply);
 }
 
 }  // namespace tessera::gateway

@@ -37,6 +37,13 @@ class Batch {
   // Replies to a read that pass `room` are not made, and the batch has then lacked memory.
   void finish(const tessera_result& result, size_t room = kMaxReplyBytes);
 
+  // Whether it is a write whose request touches nothing of its session, so that any thread may submit it.
+  bool may_travel() const { return writes() && is_on_one_cell(); }
+  // Between request() and finish() it may so pass from thread to thread. Each has its own account.
+  void leave_thread();
+  void enter_thread(Account& memory);
+  void return_to_session();
+
   // Of the last finish(). A command that has replied with an error of its own has not failed.
   uint32_t status() const { return status_; }
   // Whether its request id had been spent or declined. The reply then says only that.
@@ -71,6 +78,9 @@ class Batch {
   static tessera_action transact(void* self, tessera_item* const* items, size_t count);
 
   void begin(Session& session, Form form);
+  bool is_on_one_cell() const {
+    return form_ == Form::kOneKey && footprint_.parts()[0].call.command->on_each_key();
+  }
   bool make_blind(std::span<tessera_request> steps) const;
   tessera_action run(Cells::Items items);
   bool has_lost_watch(Cells::Items items) const;
@@ -80,6 +90,7 @@ class Batch {
   void run_on_answer(const tessera_result& result);
 
   Session* session_ = nullptr;
+  Account* memory_ = nullptr;
   Sending sending_;
   std::string request_id_;
   Form form_ = Form::kOneKey;
@@ -87,12 +98,13 @@ class Batch {
   Cells cells_;
   Way way_ = Way::kRead;
   bool is_put_ = false;
+  bool repeats_in_vain_ = false;
   size_t room_ = kMaxReplyBytes;
   std::vector<tessera_request> steps_;  // Of a transaction.
 
   // Of the last run.
   bool is_aborted_ = false;        // A watched key has been written.
-  uint32_t gave_up_ = TESSERA_OK;  // Why it ended without replies. `replies_` then has the error.
+  uint32_t gave_up_ = TESSERA_OK;  // Why it ended without replies. `replies_` then has the error's text.
   std::optional<Bytes> changed_key_;
   Posts posts_;
 

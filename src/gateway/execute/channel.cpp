@@ -1,5 +1,6 @@
 #include "gateway/execute/channel.h"
 
+#include "gateway/execute/errand.h"
 #include "gateway/resp/reply.h"
 
 namespace tessera::gateway {
@@ -10,7 +11,8 @@ constexpr Duration kSlowFailure = 500ms;
 
 }  // namespace
 
-tessera_status Channel::submit(tessera_request& request, Waiter& waiter, const Footprint* footprint) {
+tessera_status Channel::submit(tessera_request& request, Waiter& waiter, const Footprint* footprint,
+                               Errand* errand) {
   const Duration waited = busy_since_ ? env().now() - *busy_since_ : 0ns;
   if (waited >= shared_.settings.timeout()) shed();
   if (shedding_) return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
@@ -22,8 +24,13 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter, const F
                                                            : ledger_.admit(request, first_tried_at);
   if (admission == Ledger::Admission::kOvertaken)
     return refuse(TESSERA_UNAVAILABLE, "while it waited for one of its keys, a later command wrote another");
-  const tessera_status status =
-      admission == Ledger::Admission::kLater ? TESSERA_BUSY : backend_.submit(request, waiter);
+  tessera_status status = admission == Ledger::Admission::kLater ? TESSERA_BUSY : TESSERA_OK;
+  if (status == TESSERA_OK && errand != nullptr) {
+    shared_.handed_over.fetch_add(1, std::memory_order_relaxed);
+    errand->send(request, backend_, shared_.unsettled);
+  } else if (status == TESSERA_OK) {
+    status = backend_.submit(request, waiter);
+  }
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
     return status;

@@ -4,9 +4,12 @@
 #include <optional>
 
 #include "gateway/execute/backend.h"
+#include "gateway/execute/courier.h"
 #include "gateway/execute/ledger.h"
 
 namespace tessera::gateway {
+
+class Errand;
 
 class Channel {
  public:
@@ -18,7 +21,10 @@ class Channel {
 
   // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: see await_room(). Otherwise refusal() is the result.
   // Only a get, a mark, a scan or a sync may come without a footprint.
-  tessera_status submit(tessera_request& request, Waiter& waiter, const Footprint* footprint = nullptr);
+  // With an errand of that waiter, the request goes to the thread that owns its key.
+  tessera_status submit(tessera_request& request, Waiter& waiter, const Footprint* footprint = nullptr,
+                        Errand* errand = nullptr);
+  bool owns(Bytes key) const { return backend_.courier().owns(std::hash<Bytes>()(key)); }
   // The same for a request that its connection can do without. Returns whether the waiter gets a result.
   bool offer(tessera_request& request, Waiter& waiter, const Footprint& footprint);
   // Sets off `wake` when it is time to try again. The timer must last until submit() ends otherwise.

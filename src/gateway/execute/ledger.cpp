@@ -89,7 +89,7 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
     forget_settled_keys();
     footprint.for_each_written_key([&](Bytes key) {
       backend_.settle(key, unsettled_);
-      unsettled_keys_.emplace(key);
+      unsettled_keys_.insert(UnsettledKeys::key_of(key));
     });
   }
   if (!footprint.is_independent()) return note_unsynced(footprint, ending.loss_mark);
@@ -121,7 +121,7 @@ bool Ledger::has_unsettled_write() {
 }
 
 void Ledger::forget_settled_keys() {
-  while (!unsettled_keys_.empty() && !backend_.is_settling(*unsettled_keys_.begin()))
+  while (!unsettled_keys_.empty() && !unsettled_.is_settling(*unsettled_keys_.begin()))
     unsettled_keys_.erase(unsettled_keys_.begin());
 }
 

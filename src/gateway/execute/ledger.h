@@ -127,7 +127,7 @@ class Ledger {
   std::optional<UnsettledKeys::Hold> flush_;
 
   List<Flight> flights_;
-  std::set<std::string> unsettled_keys_;
+  std::set<UnsettledKeys::Key> unsettled_keys_;
   Unsynced unsynced_;
   std::string last_written_;
 };

@@ -12,12 +12,12 @@ namespace tessera::gateway {
 // Any thread may use it.
 class RecentWriters {
  public:
-  // Whether another writer has begun to write the key with that hash in the time before `now`.
-  bool has_rival(size_t key, uint64_t writer, Time now, Duration within) const {
+  // How long ago another writer began to write the key with that hash, if that was the last to do so.
+  Duration since_rival(size_t key, uint64_t writer, Time now) const {
     const Entry last = entries_[key % kEntries].load(std::memory_order_relaxed);
     const Entry own = entry_of(key, writer, now);
-    return last.key == own.key && last.writer != own.writer &&
-           std::chrono::abs(static_cast<int32_t>(own.tick - last.tick) * kTick) <= within;
+    if (last.key != own.key || last.writer == own.writer) return Duration::max();
+    return std::chrono::abs(static_cast<int32_t>(own.tick - last.tick) * kTick);
   }
   void note(size_t key, uint64_t writer, Time now) {
     entries_[key % kEntries].store(entry_of(key, writer, now), std::memory_order_relaxed);
@@ -34,7 +34,7 @@ class RecentWriters {
   };
 
   static Entry entry_of(size_t key, uint64_t writer, Time now) {
-    return {static_cast<uint16_t>(key / kEntries), static_cast<uint16_t>(writer),
+    return {static_cast<uint16_t>((key / kEntries) | 1), static_cast<uint16_t>(writer),
             static_cast<uint32_t>((now - Time()) / kTick)};
   }
 

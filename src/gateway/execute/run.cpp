@@ -16,19 +16,12 @@ constexpr size_t kStepsOfSeveralKeys = 3;
 // More reads in a row than this, or writes of one key, are quick enough by themselves.
 constexpr size_t kLongestStep = 8;
 
-// A connection makes no runs while more of its keys than this have rivals, or single writes would keep
-// waiting for intents.
-constexpr float kMostRivalry = 0.03F;
-constexpr float kRivalryKeys = 256;  // About how many it goes by.
-
-// Whether it does in an EXEC just what it does alone.
-bool suits_run(const Command& command) { return command.on_keys() && !blocks(command); }
-
+// Null unless the words are a command that does in an EXEC just what it does alone.
 const Command* command_for_run(const Envelope& envelope) {
   if (envelope.id) return nullptr;
   try {
     const Command& command = resolve(envelope, false);
-    return suits_run(command) ? &command : nullptr;
+    return command.on_keys() && !blocks(command) ? &command : nullptr;
   } catch (const Refusal&) {
     return nullptr;
   }
@@ -59,13 +52,10 @@ class Steps {
 
 }  // namespace
 
-bool Run::begin(Call first, Bytes input, bool is_pipelined) {
-  if (!first.command->has(Command::kWrites) || !suits_run(*first.command)) return false;
-  now_ = session_.channel.env().now();
-  const bool has_rival = meets_rival(std::hash<Bytes>()(first.command->keys_in(first.args)[0]), true);
-  if (!is_pipelined || has_rival || rivalry_ > kMostRivalry || refused_commands_ > 0 ||
-      session_.shared.settings.unordered || session_.memory.is_short() ||
-      !session_.shared.runs.allows(now_) || !session_.ledger.may_share_turn())
+bool Run::begin(Bytes input) {
+  if (refused_commands_ > 0 || session_.shared.settings.unordered || !session_.rivalry.allows_run() ||
+      session_.memory.is_short() || !session_.shared.runs.allows(session_.channel.env().now()) ||
+      !session_.ledger.may_share_turn())
     return false;
   attempt_ = std::make_unique<Attempt>();
   gather(input);
@@ -90,7 +80,8 @@ void Run::gather(Bytes input) {
     for (size_t i = 0; i < keys.size(); ++i) {
       const size_t hash = std::hash<Bytes>()(keys[i]);
       if (std::ranges::find(hashes, hash) != hashes.end()) continue;
-      if (hashes.size() == TESSERA_MAX_TRANSACTION_KEYS || meets_rival(hash, i >= keys.first_written()))
+      if (hashes.size() == TESSERA_MAX_TRANSACTION_KEYS ||
+          !session_.rivalry.take_for_run(hash, i >= keys.first_written()))
         return;
       hashes.push_back(hash);
     }
@@ -108,14 +99,6 @@ void Run::gather(Bytes input) {
     run.bytes = run.ends_at = at;
     run.steps = steps.count();
   }
-}
-
-bool Run::meets_rival(size_t key, bool writes) {
-  Shared& shared = session_.shared;
-  const bool has_rival = shared.writers.has_rival(key, session_.id, now_, 2 * shared.runs.usual_run());
-  if (writes) shared.writers.note(key, session_.id, now_);
-  rivalry_ += ((has_rival ? 1.0F : 0.0F) - rivalry_) / kRivalryKeys;
-  return has_rival;
 }
 
 bool Run::pass_guard(const Command& command, const Envelope& envelope) {

@@ -22,9 +22,9 @@ class Run final : Waiter {
   // `wake` is armed when the run has its result.
   Run(Session& session, Timer& wake) : session_(session), wake_(wake) {}
 
-  // `input` starts with `first`, whose turn it is, and which the guard has let pass. The connection has
-  // nothing in flight. Returns whether that command and some behind it have gone to the store.
-  bool begin(Call first, Bytes input, bool is_pipelined);
+  // `input` starts with the write whose turn it is, which the guard has let pass. The connection has nothing
+  // in flight. Returns whether that write and some commands behind it have gone to the store.
+  bool begin(Bytes input);
   bool is_under_way() const { return attempt_ != nullptr; }
   // Returns nothing until the run has ended. It has then answered all of its commands, or none.
   std::optional<Answered> end();
@@ -51,7 +51,6 @@ class Run final : Waiter {
   };
 
   void gather(Bytes input);
-  bool meets_rival(size_t key, bool writes);
   bool pass_guard(const Command& command, const Envelope& envelope);
   bool submit();
   void on_result(const tessera_result& result) override;
@@ -61,8 +60,6 @@ class Run final : Waiter {
   Session& session_;
   Timer& wake_;
   std::unique_ptr<Attempt> attempt_;
-  Time now_;                     // When it was last asked to begin.
-  float rivalry_ = 0;            // The share of its latest keys that other connections were writing.
   size_t refused_commands_ = 0;  // Those that are still to go by themselves.
 };
 

@@ -17,6 +17,7 @@ class RunPolicy {
   void note_run(bool is_applied, size_t steps, Duration took, Time now);
   void note_single_write(Duration took) { average(single_write_, took); }
 
+  Duration usual_write() const { return single_write_.load(std::memory_order_relaxed); }
   Duration usual_run() const { return run_.load(std::memory_order_relaxed); }
   uint64_t applied() const { return applied_; }
   uint64_t failed() const { return failed_; }

@@ -96,6 +96,12 @@ bool UnsettledKeys::admit(std::span<const Key> keys, const Asker& asker) {
   return true;
 }
 
+bool UnsettledKeys::is_settling(Key key) {
+  const std::scoped_lock lock(mutex_);
+  const auto first = by_key_.lower_bound({key, Time::min(), nullptr});
+  return first != by_key_.end() && std::get<Key>(*first) == key && std::get<Time>(*first) == Time::min();
+}
+
 bool UnsettledKeys::holds_any_before(Time turn) {
   const std::scoped_lock lock(mutex_);
   const auto is_earlier = [&](const Hold* hold) { return hold->terms_.since < turn; };

@@ -83,6 +83,8 @@ class UnsettledKeys {
   bool empty() const { return count_ == 0; }
   // Whether a request may go to the library now. If so, it has overtaken the holds that yield to it.
   bool admit(std::span<const Key> keys, const Asker& asker);
+  // Whether a write of the key has ended as unknown on any thread, and may still be applied.
+  bool is_settling(Key key);
   // Whether any write but a flush holds a key.
   bool holds_any_before(Time turn);
 

@@ -111,10 +111,14 @@ bool Window::start_key(const Command& command, Args args, bool last) {
   tessera_request request = operation->batch.request();
   operation->fetches = request.op == TESSERA_GET || request.op == TESSERA_UPDATE;
 
-  const auto [may_start, leader] = order_->admit(*operation, request, queue_);
+  const auto [may_start, leader] = choose_thread(*operation, request)
+                                       ? order_->admit(*operation, request, queue_)
+                                       : Order::Admission{false};
   tessera_status status = TESSERA_OK;
   const Footprint& footprint = operation->batch.footprint();
-  if (may_start && leader == nullptr) status = session_.channel.submit(request, *operation, &footprint);
+  if (may_start && leader == nullptr)
+    status = session_.channel.submit(request, *operation, &footprint,
+                                     operation->is_errand ? &operation->errand : nullptr);
   if (status == TESSERA_BUSY) session_.channel.await_room(wake_);
   if (!may_start || status == TESSERA_BUSY) {
     spares.give_back(std::move(operation));
@@ -128,6 +132,20 @@ bool Window::start_key(const Command& command, Args args, bool last) {
   note_running(*operation);
   if (status != TESSERA_OK) finish(*operation, session_.channel.refusal());
   queue_.push_back(std::move(operation));
+  return true;
+}
+
+// Returns false if it has to wait. Only one thread's client keeps a key's writes in order, so those that
+// overlap go the same way. Plain puts do not fight over a key.
+bool Window::choose_thread(Operation& operation, const tessera_request& request) const {
+  const bool may_travel = operation.whole && operation.batch.may_travel();
+  if (running_ > 0) {
+    operation.is_errand = queue_.back()->is_errand;
+    return may_travel || !operation.is_errand;
+  }
+  operation.is_errand = may_travel && request.op == TESSERA_UPDATE && session_.rivalry.is_contended() &&
+                        !session_.shared.settings.unordered && !session_.memory.is_short() &&
+                        !session_.channel.owns(operation.batch.key());
   return true;
 }
 

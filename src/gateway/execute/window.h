@@ -7,6 +7,7 @@
 
 #include "gateway/execute/backend.h"
 #include "gateway/execute/batch.h"
+#include "gateway/execute/errand.h"
 #include "gateway/execute/joined_reply.h"
 #include "gateway/execute/ledger.h"
 #include "gateway/execute/solo.h"
@@ -23,6 +24,8 @@ struct Operation final : Waiter {
   bool whole = false;  // Its command has no other key.
   OwnedArgs args;
   Batch batch;
+  Errand errand{batch, *this};
+  bool is_errand = false;
   uint64_t arrival = 0;  // Counts the connection's reads from its socket.
   Time submitted_at;
   bool done = false;
@@ -123,6 +126,7 @@ class Window {
   bool start_key_by_key(const Command& command, Args args);
   bool has_room() const;
   bool start_key(const Command& command, Args args, bool last);
+  bool choose_thread(Operation& operation, const tessera_request& request) const;
   void note_running(Operation& operation);
   void finish(Operation& operation, const tessera_result& result, size_t room = kMaxReplyBytes);
   bool may_put_off(const Operation& operation) const;

@@ -1,5 +1,6 @@
 #include "gateway/pubsub/outbox.h"
 
+#include "format/ring.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -22,7 +23,8 @@ void Outbox::add(Post post) {
   held_bytes_ += post.held_bytes();
   const Time deadline = backend_.env().now() + session_.shared.settings.timeout();
   Letter& letter = letters_.emplace_back(*this, std::move(post), deadline);
-  if (!session_.ledger.has_unsettled_write()) return backend_.courier().send(letter);
+  if (!session_.ledger.has_unsettled_write())
+    return backend_.courier().send(letter, ring_of(letter.post.channel));
   letter.on_end(
       {.status = TESSERA_UNAVAILABLE,
        .message = "an earlier write may still be applied, and the message must not come before it"});
@@ -42,6 +44,12 @@ void Outbox::retire() {
     held_bytes_ -= letters_.front().post.held_bytes();
   }
   if (empty()) held_bytes_ = 0;
+}
+
+tessera_request Outbox::Letter::request(Account& /*memory*/) {
+  tessera_request request = Request::publish(post.channel, post.message);
+  request.count = post.kind;
+  return request;
 }
 
 void Outbox::Letter::on_end(const tessera_result& result) {

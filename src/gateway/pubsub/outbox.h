@@ -4,7 +4,8 @@
 
 #include <deque>
 
-#include "gateway/pubsub/courier.h"
+#include "gateway/execute/courier.h"
+#include "gateway/pubsub/posts.h"
 
 namespace tessera::gateway {
 
@@ -29,10 +30,14 @@ class Outbox {
  private:
   struct Letter final : Courier::Letter {
     Letter(Outbox& its_owner, Post its_post, Time its_deadline)
-        : Courier::Letter(std::move(its_post), its_deadline), owner(its_owner) {}
+        : owner(its_owner), post(std::move(its_post)) {
+      deadline = its_deadline;
+    }
+    tessera_request request(Account& memory) override;
     void on_end(const tessera_result& result) override;
 
     Outbox& owner;
+    const Post post;
     bool is_done = false;
     std::string error;
   };

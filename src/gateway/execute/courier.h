@@ -1,12 +1,12 @@
-// Takes messages to the one thread of the gateway that writes their ring. Otherwise its threads would fight
-// over the ring's key, each with a small batch. See journal/channels.md.
+// Takes writes to the one thread of the gateway that owns their key, such as the ring of a channel. Otherwise
+// its threads would fight over that key, each with a small batch. See journal/channels.md.
 #pragma once
 
 #include <deque>
 #include <vector>
 
 #include "gateway/execute/backend.h"
-#include "gateway/pubsub/posts.h"
+#include "gateway/memory.h"
 
 namespace tessera::gateway {
 
@@ -15,10 +15,7 @@ class Courier {
   // Another thread may use it from send() until on_end(), so its owner must leave it alone.
   class Letter : Waiter {
    public:
-    Letter(Post its_post, Time its_deadline) : post(std::move(its_post)), deadline(its_deadline) {}
-
-    const Post post;
-    const Time deadline;
+    Time deadline;
 
    protected:
     ~Letter() = default;
@@ -26,29 +23,33 @@ class Courier {
    private:
     friend Courier;
 
-    // On the thread that sent it.
+    // These two run on the thread that writes. The first may run again, or not at all.
+    virtual tessera_request request(Account& memory) = 0;
+    virtual void on_written(const tessera_result& /*result*/, Backend& /*writer*/) {}
+    // On the thread that sent it. The result has no value.
     virtual void on_end(const tessera_result& result) = 0;
     void on_result(const tessera_result& result) final;
 
     Courier* sender_ = nullptr;
     Courier* writer_ = nullptr;
-    uint32_t status_ = TESSERA_OK;
+    tessera_result result_{};
     std::string message_;
   };
 
   // It joins `all`, which must be complete before any letter is sent. Each one's thread must run for as long
   // as any thread has connections.
-  Courier(net::Loop& loop, std::vector<Courier*>& all);
+  Courier(net::Loop& loop, std::vector<Courier*>& all, Budget& memory);
 
   void set_backend(Backend& backend) { backend_ = &backend; }
-  // The letters of one channel are published in their order.
-  void send(Letter& letter);
+  // The number picks the thread. Letters with the same one go to the store in their order.
+  void send(Letter& letter, size_t number);
+  bool owns(size_t number) const { return number % all_.size() == number_; }
 
  private:
   using Letters = std::vector<Letter*>;
   // What the present turn has for another thread.
   struct Bag {
-    Letters to_publish;
+    Letters to_write;
     Letters ended;
   };
 
@@ -61,6 +62,8 @@ class Courier {
   const std::vector<Courier*>& all_;
   const size_t number_;
   Backend* backend_ = nullptr;
+  Account memory_;
+  Backend::Place place_;
   std::vector<Bag> bags_;
   std::deque<Letter*> unsubmitted_;
   Timer send_bags_{loop_, [this] { send_bags(); }};
