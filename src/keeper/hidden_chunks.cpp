@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "format/fold_note.h"
+#include "format/hollow_chunk.h"
 
 namespace tessera {
 namespace {
@@ -72,7 +73,7 @@ Task<bool> bring_back(ShardOwner& owner, const Copy& copy, ChunkTable& table, ui
 
 bool begins_a_closed_run(const ChunkTable& table, uint32_t unit) {
   const ChunkEntry entry(table[unit]);
-  return !entry.free() && !entry.open() && !entry.unknown() &&
+  return !entry.free() && !entry.open() && !entry.unknown() && !is_hollow(table[unit]) &&
          (unit == 0 || ChunkEntry(table[unit - 1]).nonce() != entry.nonce());
 }
 

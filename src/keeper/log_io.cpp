@@ -1,6 +1,7 @@
 #include "keeper/log_io.h"
 
 #include "base/check.h"
+#include "format/frame_list.h"
 
 namespace tessera {
 namespace {
@@ -136,6 +137,32 @@ Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, 
     if (same && now.open()) still_open.push_back(units[i]);
   }
   co_return still_open.empty() || co_await close_chunks(owner, copy, table, std::move(still_open));
+}
+
+Task<bool> read_frame_lists(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
+                            std::span<const uint32_t> heads, std::vector<std::vector<FramePlace>>& places) {
+  const uint64_t unit_bytes = owner.geometry().log_unit_bytes;
+  std::vector<std::vector<ListedSize>> lists(heads.size());
+  Round round;
+  for (size_t i = 0; i < heads.size(); ++i) {
+    const ChunkEntry entry = entry_of_chunk(table, heads[i]);
+    const uint64_t size = entry.units() * unit_bytes;
+    const uint64_t used = std::min(entry.used().value_or(0), size);
+    const uint64_t at = std::min(list_offset(used), size);
+    lists[i].resize(std::min(used / least_listed_frame(owner.geometry()), (size - at) / sizeof(ListedSize)));
+    if (lists[i].empty()) continue;
+    read_range(round, owner, copy, owner.layout().log(RecordAddress{(heads[i] * unit_bytes) + at}),
+               mutable_bytes_in(lists[i]));
+  }
+  if (!co_await round) co_return false;
+  places.assign(heads.size(), {});
+  for (size_t i = 0; i < heads.size(); ++i) {
+    for (uint64_t offset = 0; const ListedSize size : lists[i]) {
+      if (size.bytes() < kFrameKeyAt || offset + size.bytes() > ChunkEntry(table[heads[i]]).used()) break;
+      places[i].push_back({std::exchange(offset, offset + size.bytes()), size.bytes()});
+    }
+  }
+  co_return true;
 }
 
 Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,

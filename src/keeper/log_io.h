@@ -27,6 +27,10 @@ struct FramePlace {
 };
 using FramesToSkip = std::vector<FramePlace>;
 
+// Where each chunk's list says that its first frames are. See format/frame_list.h.
+Task<bool> read_frame_lists(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
+                            std::span<const uint32_t> heads, std::vector<std::vector<FramePlace>>& places);
+
 // A chunk's bytes, and the records in them.
 struct ChunkBytes {
   RecordAddress address{};

@@ -323,9 +323,9 @@ Task<bool> Scheduler::rebuild() {
 
 Task<bool> Scheduler::copy_index() {
   if (!checkpointer_.has_slots_to_copy() || TESSERA_MUTANT(copy_beside_fold))
-    co_return co_await checkpointer_.copy_more();
+    co_return co_await checkpointer_.copy_more(folder_.freeing());
   const auto guard = co_await segments_.slot_lock().lock();
-  co_return co_await checkpointer_.copy_more();
+  co_return co_await checkpointer_.copy_more(folder_.freeing());
 }
 
 // All jobs pause together, so beside folds that take seconds a rehash would get only one step for each.

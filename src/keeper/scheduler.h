@@ -44,6 +44,7 @@ class Scheduler {
   bool may_be_on(uint32_t member);
   SegmentTable& segments() { return segments_; }
   Extents& extents() { return extents_; }
+  LogFolder& folder() { return folder_; }
   Streamer& streamer() { return streamer_; }
   Resizer& resizer() { return resizer_; }
   LogSizer& log_sizer() { return log_sizer_; }

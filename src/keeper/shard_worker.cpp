@@ -253,6 +253,7 @@ class Worker final : public KeeperHost::Running {
     }
     owner_.servers().stop_awaiting_copies();
     change->lapses = std::move(lapses);
+    change->last_seen = &scheduler_->folder().last_seen();
     if (permit_ && moves) change->precondition = permit_->precondition();
     const CommitResult result = co_await reconfigure(owner_, scheduler_->segments(), scheduler_->extents(),
                                                      std::move(next), *change, headway_);

@@ -91,7 +91,7 @@ mutate(keeper/failover/failover.cpp [[note_progress(1);]] [[
   if (early) done.found = early;]])
 
 # New copies start with an empty log.
-mutate(keeper/failover/failover.cpp [[const std::vector<Copy> all = copies(true);]] [[
+mutate(keeper/failover/failover.cpp [[TESSERA_PROBE("horizon carried");]] [[
   for (const Copy& copy : TESSERA_MUTANT(no_fold_old) ? fresh_ : std::vector<Copy>())
     co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), ChunkTable(table_.size()));]])
 

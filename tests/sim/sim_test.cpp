@@ -13,6 +13,7 @@ namespace tessera::sim {
 std::vector<Story> stories() {
   std::vector<Story> all = write_stories();
   std::ranges::move(failover_stories(), std::back_inserter(all));
+  std::ranges::move(hollow_stories(), std::back_inserter(all));
   std::ranges::move(repair_stories(), std::back_inserter(all));
   std::ranges::move(slot_stories(), std::back_inserter(all));
   std::ranges::move(loss_stories(), std::back_inserter(all));

@@ -34,6 +34,8 @@ std::vector<Story> sync_stories();
 std::vector<Story> notice_stories();
 // Servers and keepers that fail, and damaged memory.
 std::vector<Story> failover_stories();
+// Failovers that leave the old log behind, or read only its headers.
+std::vector<Story> hollow_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
 std::vector<Story> repair_stories();
 // Slots that are damaged and pass their check, or that only their records can vouch for.

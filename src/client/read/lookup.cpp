@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "client/read/outage.h"
 #include "client/routing/home_round.h"
+#include "format/hollow_chunk.h"
 
 namespace tessera {
 namespace {
@@ -18,12 +19,15 @@ bool accept(const Shard& shard, SlotAt seen, const Buffer& bytes, Place place, F
   return record.has_value();
 }
 
-// An heir has more homes than the others, so its link is the first to fill. But every copy has each record of
-// the log that a slot points at. So while a server is out, a batch reads those from whichever answers
-// soonest.
+// An heir has more homes than the others, so its link is the first to fill. But every complete copy has each
+// record of the log that a slot points at. So while a server is out, a batch reads those from whichever
+// answers soonest.
 const Replica& source_of_log(Shard& shard, const Route& route) {
   if (std::ranges::all_of(shard.view().members, &Member::up) || !shard.cluster().batching() ||
       route.pause != 0 || TESSERA_MUTANT(only_homes_serve_logs)) [[likely]]
+    return route.home();
+  if ((shard.view().epoch != route.epoch || !std::ranges::all_of(shard.view().copies, &Copy::complete)) &&
+      !TESSERA_MUTANT(hollow_copies_serve_logs))
     return route.home();
   const Time now = shard.cluster().peers().sender().heard_at();
   return *std::ranges::min_element(route.replicas, {}, [now](const Replica& replica) {
@@ -68,9 +72,14 @@ Task<Search> search(Shard& shard, const Route& route, SlotAt seen, bool thorough
   const Buffer bytes(readable_length(geometry, route, seen.slot));
   if (in_log(geometry, seen.slot.address())) {
     for (const Replica& replica : thorough ? route.standbys() : std::span(route.replicas).first(1)) {
+      const uint64_t unit =
+          std::min<uint64_t>(seen.slot.address() / geometry.log_unit_bytes, route.layout.log_units() - 1);
+      Word entry = replica.mask;
       Round round;
+      if (thorough) route.read(round, replica, CopyLayout::chunk_entry(unit), mutable_bytes_of(entry));
       route.read(round, replica, route.layout.log(seen.slot.address()), bytes.writable());
       if (!co_await round) co_return Search::kUnreadable;
+      if (is_hollow(entry ^ replica.mask) && !TESSERA_MUTANT(client_ignores_hollow_chunks)) continue;
       if (accept(shard, seen, bytes, Place::kLog, fetched)) co_return Search::kFound;
     }
     co_return Search::kWrongBytes;

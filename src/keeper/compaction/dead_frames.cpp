@@ -1,7 +1,6 @@
 #include "keeper/compaction/dead_frames.h"
 
 #include "base/check.h"
-#include "format/frame_list.h"
 
 namespace tessera {
 namespace {
@@ -15,37 +14,16 @@ struct Listed {
   Word stored_slot;
 };
 
-Task<bool> read_lists(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
-                      std::span<const uint32_t> heads, std::vector<Listed>& frames) {
-  const uint64_t unit_bytes = owner.geometry().log_unit_bytes;
-  std::vector<std::vector<ListedSize>> lists(heads.size());
-  Round round;
-  for (size_t i = 0; i < heads.size(); ++i) {
-    const ChunkEntry entry = entry_of_chunk(table, heads[i]);
-    const uint64_t size = entry.units() * unit_bytes;
-    const uint64_t used = std::min(entry.used().value_or(0), size);
-    const uint64_t at = std::min(list_offset(used), size);
-    lists[i].resize(std::min(used / least_listed_frame(owner.geometry()), (size - at) / sizeof(ListedSize)));
-    if (lists[i].empty()) continue;
-    read_range(round, owner, copy, owner.layout().log(RecordAddress{(heads[i] * unit_bytes) + at}),
-               mutable_bytes_in(lists[i]));
-  }
-  if (!co_await round) co_return false;
-  for (size_t i = 0; i < heads.size(); ++i) {
-    for (uint64_t offset = 0; const ListedSize size : lists[i]) {
-      if (size.bytes() < kFrameKeyAt || offset + size.bytes() > ChunkEntry(table[heads[i]]).used()) break;
-      frames.push_back({i, {std::exchange(offset, offset + size.bytes()), size.bytes()}});
-    }
-  }
-  co_return true;
-}
-
 }  // namespace
 
 Task<bool> find_dead_frames(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
                             std::span<const uint32_t> heads, std::vector<FramesToSkip>& dead) {
+  std::vector<std::vector<FramePlace>> lists;
+  if (!co_await read_frame_lists(owner, copy, table, heads, lists)) co_return false;
   std::vector<Listed> frames;
-  if (!co_await read_lists(owner, copy, table, heads, frames)) co_return false;
+  for (size_t i = 0; i < lists.size(); ++i) {
+    for (const FramePlace place : lists[i]) frames.push_back({i, place});
+  }
 
   Round headers;
   for (Listed& frame : frames) {

@@ -24,6 +24,8 @@ class LogFolder {
   // The home's call word, as the last poll or glance saw it.
   Word call() const { return call_; }
   const ChunkTable& chunk_table() const { return home().table; }
+  // Each copy's table by its salt, as of the last poll that succeeded, less what has been freed since.
+  std::map<uint64_t, ChunkTable>& last_seen() { return last_seen_; }
   // Or the next glance.
   Time next_poll() const { return next_poll_; }
 
@@ -84,6 +86,7 @@ class LogFolder {
   Task<bool> read_records(ShardOwner& on, const Copy& copy, std::span<const uint32_t> heads, bool repair,
                           Share& share) const;
   const Copy& source_of(std::span<const uint32_t> heads) const;
+  std::vector<uint32_t> held_by(const Copy& copy, std::vector<uint32_t> heads) const;
   void put_off(std::span<const uint32_t> heads, Time until);
   void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
                            Time until);
@@ -109,6 +112,7 @@ class LogFolder {
   std::map<uint64_t, Watch> watches_;       // By the copy's salt.
   std::vector<uint32_t> closed_;            // The home's closed chunks, the oldest last.
   std::map<uint64_t, Time> put_off_until_;  // By the nonce of a chunk that cannot be folded yet.
+  std::map<uint64_t, ChunkTable> last_seen_;
   uint64_t log_bytes_ = 0;
   uint64_t standby_bytes_ = 0;
   uint64_t closed_bytes_ = 0;

@@ -1,6 +1,7 @@
 #include "keeper/failover/checkpoint.h"
 
 #include "base/check.h"
+#include "keeper/failover/hollow_chunks.h"
 #include "keeper/failover/log_transfer.h"
 
 namespace tessera {
@@ -9,6 +10,7 @@ namespace {
 // The copy shares the heir's link with the requests that have waited for the failover. But until it ends, the
 // shard is not whole, and nothing is cleaned.
 constexpr Duration kLongestGivingWay = 5s;
+constexpr Duration kGivingWayWithChunks = 100ms;  // In each step.
 // A small index takes several steps too, as a large one does, with folds between them.
 constexpr uint64_t kLeastSteps = 16;
 constexpr uint64_t kMostSteps = 256;
@@ -52,7 +54,7 @@ void Checkpointer::write_marks(std::span<const Copy> targets) {
   }
 }
 
-Task<bool> Checkpointer::copy_more() {
+Task<bool> Checkpointer::copy_more(AsyncMutex& freeing) {
   std::vector<Copy> targets;
   std::ranges::remove_copy_if(owner_.standbys(), std::back_inserter(targets), &Copy::complete);
   if (copying_in_epoch_ != owner_.view().epoch) {
@@ -72,6 +74,13 @@ Task<bool> Checkpointer::copy_more() {
     copied_ = walk.advance();
     write_marks(targets);
     co_return true;
+  }
+  // Last, because folding does away with most of them meanwhile.
+  for (const Copy& standby : TESSERA_MUTANT(complete_while_hollow) ? std::vector<Copy>() : targets) {
+    const auto guard = co_await freeing.lock();
+    const std::optional<bool> found = co_await fill_some_hollow_chunks(
+        owner_, owner_.home(), standby, owner_.env().now() + kGivingWayWithChunks);
+    if (found != false) co_return found.has_value();
   }
   // Gets may have raised it in the pause, before they knew of these copies.
   if (!TESSERA_MUTANT(horizon_carried_once) && !co_await carry_horizon(owner_, owner_.home(), targets))

@@ -1,7 +1,9 @@
-// Completes new standbys, by copying the live index to them. Each says how far that has
-// come, in the place of the census that it does not have yet. So a new keeper or epoch goes on from there.
+// Completes new standbys, by copying the live index to them, and then the hollow chunks that are left. Each
+// says how far the index has come, in the place of the census that it does not have yet. So a new keeper or
+// epoch goes on from there.
 #pragma once
 
+#include "keeper/async_mutex.h"
 #include "keeper/space/extents.h"
 
 namespace tessera {
@@ -13,8 +15,8 @@ class Checkpointer {
   bool copy_due() const;
   bool has_slots_to_copy() const;
   // While it has, the caller must hold the slot lock, or this could overwrite a slot that a fold has just
-  // moved.
-  Task<bool> copy_more();
+  // moved. It takes `freeing` itself: see LogFolder::freeing().
+  Task<bool> copy_more(AsyncMutex& freeing);
 
  private:
   Word mark_for(const Copy& standby, IndexPoint copied) const;

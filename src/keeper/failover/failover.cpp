@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/invariant.h"
+#include "format/hollow_chunk.h"
+#include "keeper/failover/hollow_chunks.h"
 #include "keeper/failover/log_transfer.h"
 #include "keeper/failover/new_copies.h"
 #include "keeper/failover/replay.h"
@@ -80,6 +82,7 @@ class Failover {
   bool follows_a_lapse() const { return !change_.lapses.empty(); }
   Time paused_at() const { return paused_at_; }
   size_t records_replayed() const { return replays() ? found().slots.size() : 0; }
+  const Transferred& transferred() const { return headway_.log; }
   // The view that the fence committed, which still has the old copies.
   const View& fenced() const { return fenced_; }
 
@@ -129,6 +132,7 @@ class Failover {
   Task<bool> fence(View next) {
     paused_at_ = step_began_ = owner_.env().now();
     timings_.clear();
+    is_first_try_ = next.active || TESSERA_MUTANT(every_try_is_the_first);
     if (next.active) next.fenced_epoch = next.epoch;
     next.read_from = home_for_gets(next);
     ++next.epoch;
@@ -175,14 +179,68 @@ class Failover {
     }
     for (size_t i = kept.size(); i-- > 0;) {
       if (i > 0 && TESSERA_MUTANT(give_without_cut)) continue;
-      if (!co_await seal_log(owner_, kept[i], table_)) co_return false;
+      if (!co_await seal_log(owner_, kept[i], table_, i == 0 && is_first_try_ ? &just_cut_ : nullptr))
+        co_return false;
     }
+    if (!co_await fill_hollow_standbys()) co_return false;
     if (replays() && !co_await recover_hidden_chunks(owner_, log_holder(), table_)) co_return false;
     note_end_of("seal");
     co_return true;
   }
 
+  // So that no later step meets a hollow chunk. A retired copy's own log is good only for those.
+  Task<bool> fill_hollow_standbys() {
+    for (const Copy& standby : change_.standbys) {
+      while (!standby.complete && !TESSERA_MUTANT(failover_with_hollow_chunks)) {
+        const std::optional<bool> found = co_await fill_some_hollow_chunks(owner_, home(), standby);
+        if (!found) co_return false;
+        if (!*found) break;
+        TESSERA_PROBE("hollow chunks filled in a pause");
+        if (!co_await seal_log(owner_, log_holder(), table_)) co_return false;
+      }
+    }
+    co_return true;
+  }
+
   // ---- 3. Transfer ----
+
+  // None where logs are to be merged, or to mend each other before one of them is dropped.
+  bool takes_shortcuts() const {
+    return !revives() && !replays_in_place() && fenced_.unreadable_logs == 0 &&
+           (change_.forced || !replays());
+  }
+
+  // Should the home crash before the new standby is complete, that log and a retired copy must together have
+  // everything. A dropped standby has all that was published. But a replay also publishes records that never
+  // reached the dropped copies, so then only what those were seen to have can stay behind.
+  bool may_stay_behind(uint32_t head) const {
+    const ChunkEntry entry(table_[head]);
+    if (entry.units() == 0 || entry.open() || !holds_its_units(table_, head)) return false;
+    const auto has_it = [&](const Copy& copy) {
+      if (copy.salt == home().salt || is_among(change_.standbys, copy)) return true;
+      const auto seen = change_.last_seen->find(copy.salt);
+      return seen != change_.last_seen->end() && head < seen->second.size() &&
+             seen->second[head] == entry.word();
+    };
+    return !replays() || (entry.used() && (std::ranges::all_of(fenced_.copies, has_it) ||
+                                           TESSERA_MUTANT(closed_chunks_stay_behind)));
+  }
+
+  std::optional<Shortcuts> shortcuts() const {
+    if (!takes_shortcuts()) return std::nullopt;
+    Shortcuts shortcuts{.just_cut = just_cut_};
+    // A copy that was retired earlier lacks what has been logged since.
+    const bool is_settled = std::ranges::all_of(fenced_.copies, &Copy::complete) && fenced_.retired.empty();
+    if (fresh_.size() != 1 || change_.last_seen == nullptr ||
+        (fenced_.level() < kHollowLevel && !TESSERA_MUTANT(hollow_at_any_level)) ||
+        (!is_settled && !TESSERA_MUTANT(hollow_after_any_failover)))
+      return shortcuts;
+    shortcuts.hollow_copy = fresh_.front().salt;
+    for (uint32_t head = 0; head < table_.size(); ++head) {
+      if (may_stay_behind(head)) shortcuts.left_behind.insert(head);
+    }
+    return shortcuts;
+  }
 
   // Gives the home's log and tables to the new copies. A replay publishes records that only the heir's log
   // has, and a later replay must not contradict it, so before one the old standbys get that log too.
@@ -190,6 +248,11 @@ class Failover {
     std::vector<Copy> receivers = fresh_;
     if ((replays() && !TESSERA_MUTANT(no_give)) || fenced_.unreadable_logs != 0) receivers = copies(true);
     std::erase_if(receivers, [&](const Copy& copy) { return copy.salt == log_holder().salt; });
+    if (change_.last_seen != nullptr) {
+      std::erase_if(*change_.last_seen, [&](const auto& seen) {
+        return !takes_shortcuts() || std::ranges::count(receivers, seen.first, &Copy::salt) != 0;
+      });
+    }
     // These may still have a record that is damaged in the heir's log.
     std::vector<Copy> spare_logs;
     for (size_t i = 0; i < fenced_.copies.size() && replays(); ++i) {
@@ -202,22 +265,35 @@ class Failover {
     Transferred& done = transferred_to(receivers);
     Schedule schedule(began_at_, began_at_ + kTimeAllowed);
     const auto note_progress = [&](double share) { *pace_ = schedule.note(owner_.env().now(), share); };
-    if (!co_await transfer_log(owner_, log_holder(), table_, receivers, done, spare_logs, note_progress)) {
-      if (!replays() || !found().unreadable) co_return false;
+    bool has_tables = true;
+    TaskGroup beside(owner_.env());
+    beside.spawn(carry_tables(), has_tables);
+    const bool has_log = co_await transfer_log(owner_, log_holder(), table_, receivers, done, spare_logs,
+                                               note_progress, shortcuts());
+    co_await beside.join();
+    if (!has_log && replays() && found().unreadable) {
       done = {};
       co_await owner_.commit(with_unreadable_logs(owner_));
-      co_return false;
     }
+    if (!has_log || !has_tables) co_return false;
     note_progress(1);
-    const std::vector<Copy> all = copies(true);
-    std::vector<Copy> newcomers = fresh_;
-    if (revives()) newcomers.push_back(home());
-    if (!co_await segments_.write_to(all) || !co_await carry_horizon(owner_, log_holder(), newcomers))
-      co_return false;
-    if (!co_await carry_pass_record(owner_, copies(false), all)) co_return false;
     TESSERA_PROBE("horizon carried");
     note_end_of("transfer");
     co_return true;
+  }
+
+  Task<bool> carry_tables() {
+    const std::vector<Copy> all = copies(true);
+    std::vector<Copy> newcomers = fresh_;
+    if (revives()) newcomers.push_back(home());
+    const bool are_kept_as_they_are = change_.forced && takes_shortcuts() && segments_.in_sync();
+    bool good = true;
+    TaskGroup tables(owner_.env());
+    tables.spawn(segments_.write_to(are_kept_as_they_are ? fresh_ : all), good);
+    tables.spawn(carry_horizon(owner_, log_holder(), newcomers), good);
+    tables.spawn(carry_pass_record(owner_, copies(false), all), good);
+    co_await tables.join();
+    co_return good;
   }
 
   // What the last try has done of this transfer, if it had the same ends.
@@ -225,9 +301,10 @@ class Failover {
     std::set<uint64_t> salts;
     for (const Copy& copy : receivers) salts.insert(copy.salt);
     if (headway_.source != log_holder().salt || headway_.receivers != salts ||
-        headway_.log.found.has_value() != replays())
+        headway_.took_shortcuts != takes_shortcuts() || headway_.log.found.has_value() != replays())
       headway_.log = {.found = replays() ? std::optional(ReplaySet{}) : std::nullopt};
     headway_.source = log_holder().salt;
+    headway_.took_shortcuts = takes_shortcuts();
     headway_.receivers = std::move(salts);
     return headway_.log;
   }
@@ -343,6 +420,8 @@ class Failover {
   std::vector<Copy> fresh_;
   CopySet sealed_ = 0;  // Of the copies in `fenced_`.
   ChunkTable table_;
+  bool is_first_try_ = false;    // It has fenced an active epoch.
+  std::set<uint32_t> just_cut_;  // See Shortcuts.
   Time step_began_;
   std::string timings_;
 };
@@ -368,7 +447,8 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
   }
   for (const Copy& copy : next.copies)
     story += (&copy == next.copies.data() ? "home " : ", standby ") + owner.address_of(copy);
-  return story + "; " + std::to_string(failover.records_replayed()) + " records replayed";
+  return story + "; " + std::to_string(failover.records_replayed()) + " records replayed, " +
+         std::to_string(failover.transferred().read_bytes / kKiB) + " KiB of the log read in full";
 }
 
 }  // namespace

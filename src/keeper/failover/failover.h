@@ -25,6 +25,8 @@ struct Change {
   LogSizer* log_sizer = nullptr;          // It gives their logs another size.
   Splitter* splitter = nullptr;           // It gives half of each copy to a new shard.
   std::function<Task<>()> while_sealed;   // It runs while nothing can change.
+  // See LogFolder::last_seen(). A failover takes out each table that it may change.
+  std::map<uint64_t, ChunkTable>* last_seen = nullptr;
 
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
   // beside the home, where it protects nothing.
@@ -44,6 +46,7 @@ struct Headway {
   // The salts of the transfer's ends.
   uint64_t source = 0;
   std::set<uint64_t> receivers;
+  bool took_shortcuts = false;
   Transferred log;
 };
 

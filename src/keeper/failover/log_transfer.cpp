@@ -1,9 +1,13 @@
 #include "keeper/failover/log_transfer.h"
 
+#include <deque>
 #include <ranges>
 
 #include "base/check.h"
+#include "format/frame_list.h"
+#include "format/hollow_chunk.h"
 #include "keeper/compaction/fold_notes.h"
+#include "keeper/failover/skim.h"
 #include "remote/expiry_horizon.h"
 
 namespace tessera {
@@ -11,7 +15,10 @@ namespace {
 
 // Several batches are under way, so that the source sends while the others receive.
 constexpr uint64_t kBatchBytes = 512 * kKiB;
-constexpr int kLanes = 6;
+constexpr int kFirstLanes = 6;
+constexpr int kMostLanes = 64;
+// A chunk's headers are about a tenth of it, or else it has no list and is read in full.
+constexpr uint64_t kSkimmedForOneByte = 8;
 
 uint64_t bytes_arrived(std::span<const Frame> frames) {
   uint64_t arrived = 0;
@@ -22,16 +29,16 @@ uint64_t bytes_arrived(std::span<const Frame> frames) {
 class LogTransfer {
  public:
   LogTransfer(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-              Transferred& done, std::vector<Copy> witnesses, TransferProgress progress)
+              Transferred& done, std::vector<Copy> witnesses, TransferProgress progress,
+              std::optional<Shortcuts> shortcuts)
       : owner_(owner),
         source_(source),
         table_(std::move(table)),
         others_(std::move(others)),
         done_(done),
         witnesses_(std::move(witnesses)),
-        progress_(std::move(progress)) {
-    for (const Word word : table_) units_ += ChunkEntry(word).units();
-  }
+        progress_(std::move(progress)),
+        shortcuts_(std::move(shortcuts)) {}
 
   Task<bool> run() {
     for (const Copy& copy : others_) {
@@ -39,12 +46,14 @@ class LogTransfer {
       const bool in_view = std::ranges::any_of(owner_.view().copies, [&](const Copy& listed) {
         return listed.salt == copy.salt && listed.extents.front() == copy.extents.front();
       });
-      if (in_view && std::ranges::count(witnesses_, copy.salt, &Copy::salt) == 0) witnesses_.push_back(copy);
-      if (in_view && !TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
+      if (!in_view) continue;
+      if (std::ranges::count(witnesses_, copy.salt, &Copy::salt) == 0) witnesses_.push_back(copy);
+      if (!co_await read_chunk_table(owner_, copy, their_tables_[copy.salt])) co_return false;
+      if (!TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
     }
-    TaskGroup lanes(owner_.env());
-    for (int lane = 0; lane < kLanes; ++lane) lanes.spawn(give_batches());
-    co_await lanes.join();
+    if (!co_await find_common_ends() || !plan()) co_return false;
+    while (lane_count_ < kFirstLanes) add_lane();
+    co_await lanes_.join();
     if (!good_) co_return false;
     TESSERA_PROBE("log given");
     for (Word& word : table_) {
@@ -52,48 +61,134 @@ class LogTransfer {
       if (entry.units() > 0 && !entry.used() && !entry.patched()) word = entry.with_fill().word();
     }
     for (const Copy& copy : others_) {
-      if (!co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), table_)) co_return false;
+      if (!co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), table_for(copy))) co_return false;
     }
     co_return true;
   }
 
  private:
-  Task<> give_batches() {
-    Scratch scratch;
-    while (good_ && next_unit_ < table_.size()) {
-      std::vector<uint32_t> heads;
-      if (!next_batch(heads) || !co_await give(heads, scratch)) good_ = false;
-    }
+  struct Batch {
+    bool skims = false;
+    std::vector<uint32_t> heads;
+    uint64_t cost = 0;  // In bytes, roughly.
+  };
+
+  // ---- What has to move ----
+
+  bool is_hollow_on(const Copy& copy, uint32_t head) const {
+    return shortcuts_ && shortcuts_->hollow_copy == copy.salt && shortcuts_->left_behind.contains(head);
   }
 
-  bool next_batch(std::vector<uint32_t>& heads) {
-    const Geometry& geometry = owner_.geometry();
-    const uint64_t most = std::min(kBatchBytes, geometry.log_bytes / 8);
-    for (uint64_t bytes = 0; next_unit_ < table_.size() && bytes < most; ++next_unit_) {
-      const uint32_t unit = next_unit_;
+  // A chunk that its owner has closed alike on two copies holds the same bytes on both, and so does one that
+  // ends in the same place.
+  bool lacks(const Copy& copy, uint32_t head) const {
+    const auto theirs = their_tables_.find(copy.salt);
+    if (!shortcuts_ || theirs == their_tables_.end()) return !is_hollow_on(copy, head);
+    const bool is_alike = theirs->second[head] == table_[head] && holds_its_units(theirs->second, head) &&
+                          (ChunkEntry(table_[head]).used() || TESSERA_MUTANT(cut_chunks_are_alike));
+    return !is_alike && !common_ends_.contains(head);
+  }
+
+  Task<bool> find_common_ends() {
+    if (!shortcuts_) co_return true;
+    std::set<uint32_t> heads = shortcuts_->just_cut;
+    std::erase_if(heads, [&](uint32_t head) {
+      const ChunkEntry entry = entry_of_chunk(table_, head);
+      return entry.units() == 0 || entry.used() || entry.patched() || !is_to_be_read(head);
+    });
+    if (!co_await find_ends(owner_, source_, table_, heads, common_ends_)) co_return false;
+    for (const Copy& witness : witnesses_) {
+      std::map<uint32_t, uint64_t> theirs;
+      if (!co_await find_ends(owner_, witness, table_, heads, theirs)) co_return false;
+      std::erase_if(common_ends_, [&](const auto& end) {
+        return !theirs.contains(end.first) || theirs[end.first] != end.second;
+      });
+    }
+    co_return true;
+  }
+
+  bool is_lacked(uint32_t head) const {
+    return std::ranges::any_of(others_, [&](const Copy& copy) { return lacks(copy, head); });
+  }
+  bool is_to_be_read(uint32_t head) const { return done_.found || is_lacked(head); }
+
+  // How much of a chunk is read and given. What follows its frames are the stop and the list.
+  uint64_t length_of(uint32_t head) const {
+    const ChunkEntry entry(table_[head]);
+    const uint64_t all = entry.units() * owner_.geometry().log_unit_bytes;
+    if (const auto end = common_ends_.find(head); end != common_ends_.end())
+      return std::min(all, list_offset(end->second));
+    if (!shortcuts_ || !entry.used()) return all;
+    const uint64_t list = *entry.used() / least_listed_frame(owner_.geometry()) * sizeof(ListedSize);
+    return std::min(all, round_up(list_offset(*entry.used()) + list, kRecordAlignment));
+  }
+
+  bool plan() {
+    const uint64_t most = std::min(kBatchBytes, owner_.geometry().log_bytes / 8);
+    std::array<Batch, 2> open{Batch{}, Batch{.skims = true}};
+    for (uint32_t unit = 0, end_of_chunk = 0; unit < table_.size(); ++unit) {
       const ChunkEntry entry(table_[unit]);
-      if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without_names()) return false;
+      if (entry.unknown() && unit >= end_of_chunk && !may_do_without_names()) return false;
       if (entry.units() == 0) continue;
       table_[unit] = entry_of_chunk(table_, unit).word();
-      end_of_chunk_ = unit + entry.units();
+      end_of_chunk = unit + entry.units();
+      if (!is_to_be_read(unit)) continue;
+      const bool skims =
+          shortcuts_ && !is_lacked(unit) && ChunkEntry(table_[unit]).used() && !has_unknown_units(unit, 0);
+      const uint64_t cost = kWordBytes + (length_of(unit) / (skims ? kSkimmedForOneByte : 1));
+      whole_cost_ += cost;
       if (const auto given = done_.chunks.find(unit);
           given != done_.chunks.end() && given->second == table_[unit]) {
         TESSERA_PROBE("chunk given by an earlier try");
-        share_done_ += 1.0 * entry.units() / units_;
+        half_costs_done_ += 2 * cost;
         continue;
       }
-      heads.push_back(unit);
-      bytes += entry.units() * geometry.log_unit_bytes;
+      Batch& batch = open[skims ? 1 : 0];
+      batch.heads.push_back(unit);
+      batch.cost += cost;
+      if (batch.cost >= most) batches_.push_back(std::exchange(batch, {.skims = skims}));
     }
+    std::ranges::copy_if(open, std::back_inserter(batches_), &Batch::cost);
     return true;
+  }
+
+  ChunkTable table_for(const Copy& copy) const {
+    ChunkTable table = table_;
+    for (uint32_t head = 0; head < table.size(); ++head) {
+      if (!is_hollow_on(copy, head)) continue;
+      TESSERA_PROBE("chunk left behind");
+      for (Word& word : std::span(table).subspan(head, ChunkEntry(table_[head]).units()))
+        word = TESSERA_MUTANT(hollow_chunk_has_no_place) ? Word{} : as_hollow(ChunkEntry(word)).word();
+    }
+    return table;
+  }
+
+  // ---- Moving it ----
+
+  void add_lane() {
+    ++lane_count_;
+    lanes_.spawn(take_batches());
+  }
+
+  // Where round trips bind, and not the links, more lanes make no batch slower.
+  Task<> take_batches() {
+    Scratch scratch;
+    while (good_ && !batches_.empty()) {
+      const Batch batch = std::move(batches_.front());
+      batches_.pop_front();
+      const Time began = owner_.env().now();
+      if (!co_await (batch.skims ? skim(batch, scratch) : give(batch, scratch))) good_ = false;
+      const Duration took = owner_.env().now() - began;
+      quickest_ = std::min(quickest_, took);
+      if (took <= quickest_ * 3 / 2 && lane_count_ < kMostLanes) add_lane();
+    }
   }
 
   // Should this keeper die part of the way, other bytes lie in the chunks that only this copy has. Nobody
   // needs those. A chunk of both copies gets no gap, because the source is first given the frames that it
   // lacks.
   Task<bool> mark_as_patched(const Copy& copy) {
-    ChunkTable theirs;
-    if (!co_await read_chunk_table(owner_, copy, theirs)) co_return false;
+    const ChunkTable& theirs = their_tables_.at(copy.salt);
     Round round;
     for (uint32_t unit = 0; unit < theirs.size(); ++unit) {
       const ChunkEntry entry(theirs[unit]);
@@ -106,18 +201,46 @@ class LogTransfer {
     co_return co_await round;
   }
 
-  // Whole chunks, so that they also erase records that only another copy has. Published records are the
-  // same bytes in both, so that copy stays good if this keeper dies part of the way.
-  Task<bool> give(std::span<const uint32_t> heads, Scratch& scratch) {
+  Task<bool> skim(const Batch& batch, Scratch& scratch) {
+    std::vector<SkimmedChunk> skimmed;
+    if (!co_await skim_chunks(owner_, source_, table_, batch.heads, scratch, skimmed)) co_return false;
+    note_half_done(batch);
+    ReplaySet found;
+    std::vector<uint32_t> sound;
+    Batch doubtful;
+    for (size_t i = 0; i < skimmed.size(); ++i) {
+      const auto& [chunk, frames] = skimmed[i];
+      (frames ? sound : doubtful.heads).push_back(batch.heads[i]);
+      if (frames && !collect(chunk, *frames, found)) co_return false;
+    }
+    if (!sound.empty()) TESSERA_PROBE("chunk skimmed");
+    note_given(sound, found);
+    if (!doubtful.heads.empty() && !co_await give(doubtful, scratch)) co_return false;
+    note_half_done(batch);
+    co_return true;
+  }
+
+  // All of a chunk in which another copy may have more frames, so that it also erases those. Published
+  // records are the same bytes in both, so that copy stays good if this keeper dies part of the way.
+  Task<bool> give(const Batch& batch, Scratch& scratch) {
+    const std::span heads = batch.heads;
+    std::vector<FramesToSkip> unused;
+    for (const uint32_t head : heads) {
+      const uint64_t all = ChunkEntry(table_[head]).units() * owner_.geometry().log_unit_bytes;
+      unused.push_back({{length_of(head), all - length_of(head)}});
+    }
     std::vector<ChunkBytes> chunks;
-    if (!co_await read_chunks(owner_, source_, table_, heads, true, scratch, chunks)) co_return false;
-    note_half_done(heads);
+    if (!co_await read_chunks(owner_, source_, table_, heads, true, scratch, chunks, Time::min(), unused))
+      co_return false;
+    note_half_done(batch);
     std::vector<std::vector<Frame>> frames(chunks.size());
     for (size_t i = 0; i < chunks.size(); ++i) {
+      chunks[i].bytes = chunks[i].bytes.first(std::exchange(chunks[i].skipped, {}).front().offset);
+      done_.read_bytes += chunks[i].bytes.size();
       if (!co_await repair_frames(owner_, source_, chunks[i], frames[i])) co_return false;
     }
     for (const Copy& witness : witnesses_) {
-      if (!co_await consult(witness, chunks, frames)) co_return false;
+      if (!co_await consult(witness, heads, chunks, frames)) co_return false;
     }
     ReplaySet found;
     for (size_t i = 0; i < chunks.size() && done_.found; ++i) {
@@ -131,18 +254,21 @@ class LogTransfer {
         write_fill(round, heads[i], {chunks[i].entry.nonce(), bytes_arrived(frames[i])});
     }
     if (!co_await round) co_return false;
-    if (!heads.empty()) TESSERA_PROBE("some of the log given");
+    TESSERA_PROBE("some of the log given");
     note_given(heads, found);
-    note_half_done(heads);
+    note_half_done(batch);
     co_return true;
+  }
+
+  bool has_unknown_units(uint32_t head, uint64_t first) const {
+    return std::ranges::any_of(
+        table_ | std::views::take(head + ChunkEntry(table_[head]).units()) | std::views::drop(head + first),
+        [](Word word) { return ChunkEntry(word).unknown(); });
   }
 
   // Behind a chunk's frames, an unknown entry may have been the first of another. See holds_its_units().
   bool may_hide_a_chunk(uint32_t head, std::span<const Frame> frames) const {
-    const uint64_t used = divide_up(bytes_arrived(frames), owner_.geometry().log_unit_bytes);
-    return std::ranges::any_of(
-        table_ | std::views::take(head + ChunkEntry(table_[head]).units()) | std::views::drop(head + used),
-        [](Word word) { return ChunkEntry(word).unknown(); });
+    return has_unknown_units(head, divide_up(bytes_arrived(frames), owner_.geometry().log_unit_bytes));
   }
 
   // A chunk loses units only once it has been folded, or if its take has failed. No slot may come to point
@@ -162,9 +288,9 @@ class LogTransfer {
   }
 
   // Reading these chunks is one half of their work, and writing them the other.
-  void note_half_done(std::span<const uint32_t> heads) {
-    for (const uint32_t head : heads) share_done_ += ChunkEntry(table_[head]).units() / (2.0 * units_);
-    if (progress_) progress_(share_done_);
+  void note_half_done(const Batch& batch) {
+    half_costs_done_ += batch.cost;
+    if (progress_) progress_(static_cast<double>(half_costs_done_) / static_cast<double>(2 * whole_cost_));
   }
 
   // To the source too, because a replay publishes a whole frame even if its owner never got as far as this.
@@ -184,6 +310,7 @@ class LogTransfer {
     for (uint64_t from = 0, to = 0; from < chunk.bytes.size(); from = to + unit_bytes) {
       for (to = from; to < chunk.bytes.size() && is_own(to);) to += unit_bytes;
       for (const Copy& copy : to > from ? std::span(others_) : std::span<Copy>()) {
+        if (!lacks(copy, head)) continue;
         write_range(round, owner_, copy, owner_.layout().log(chunk.address + from),
                     bytes_in(chunk.bytes).substr(from, to - from));
       }
@@ -192,12 +319,13 @@ class LogTransfer {
 
   // About the chunks that are damaged or whose owners were cut. There is one for each writer, so they share
   // a round.
-  Task<bool> consult(const Copy& witness, std::span<const ChunkBytes> chunks,
+  Task<bool> consult(const Copy& witness, std::span<const uint32_t> heads, std::span<const ChunkBytes> chunks,
                      std::span<std::vector<Frame>> frames) {
     std::map<size_t, std::string> theirs;
     Round reading;
     for (size_t i = 0; i < chunks.size(); ++i) {
-      if (chunks[i].entry.used() && std::ranges::all_of(frames[i], &Frame::good)) continue;
+      const bool has_all = chunks[i].entry.used() || common_ends_.contains(heads[i]);
+      if (has_all && std::ranges::all_of(frames[i], &Frame::good)) continue;
       theirs[i].resize(chunks[i].bytes.size());
       read_range(reading, owner_, witness, owner_.layout().log(chunks[i].address), theirs[i]);
     }
@@ -293,29 +421,37 @@ class LogTransfer {
   Transferred& done_;
   std::vector<Copy> witnesses_;
   TransferProgress progress_;
-  uint32_t units_ = 0;  // In all chunks.
-  double share_done_ = 0;
-  uint32_t next_unit_ = 0;
-  uint32_t end_of_chunk_ = 0;
+  std::optional<Shortcuts> shortcuts_;
+  std::map<uint64_t, ChunkTable> their_tables_;  // Of the others that are in the view, by their salts.
+  std::map<uint32_t, uint64_t> common_ends_;     // See find_ends(). The source and all witnesses agree.
+  std::deque<Batch> batches_;
+  uint64_t whole_cost_ = 0;
+  uint64_t half_costs_done_ = 0;
+  Duration quickest_ = 1h;  // Of the batches.
+  int lane_count_ = 0;
   bool good_ = true;
+  TaskGroup lanes_{owner_.env()};
 };
 
 }  // namespace
 
-Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
+Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table, std::set<uint32_t>* cut) {
   if (!co_await read_chunk_table(owner, copy, table)) co_return false;
   std::vector<uint32_t> open;
   for (uint32_t unit = 0; unit < table.size(); ++unit) {
     if (ChunkEntry(table[unit]).open()) open.push_back(unit);
+    if (ChunkEntry(table[unit]).open() && ChunkEntry(table[unit]).units() > 0 && cut != nullptr)
+      cut->insert(unit);
   }
   co_return TESSERA_MUTANT(no_freeze) || co_await close_chunks(owner, copy, table, std::move(open));
 }
 
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-                        Transferred& done, std::vector<Copy> witnesses, TransferProgress progress) {
+                        Transferred& done, std::vector<Copy> witnesses, TransferProgress progress,
+                        std::optional<Shortcuts> shortcuts) {
   if (!done.found && others.empty()) co_return true;
   LogTransfer giving(owner, source, std::move(table), std::move(others), done, std::move(witnesses),
-                     std::move(progress));
+                     std::move(progress), std::move(shortcuts));
   co_return co_await giving.run();
 }
 

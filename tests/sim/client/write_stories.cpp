@@ -745,7 +745,7 @@ std::vector<Story> write_stories() {
        a_record_is_logged_after_the_failover,
        {.m = 2},
        {"no_freeze", "give_without_cut", "no_cut"}},
-      {"OnlyTheHeirHasARecord", only_the_heir_has_a_record, {.m = 2}, {"no_give"}},
+      {"OnlyTheHeirHasARecord", only_the_heir_has_a_record, {.m = 2}, {"no_give", "cut_chunks_are_alike"}},
       {"AnAppendIsLateForAChunkThatWasFolded",
        an_append_is_late_for_a_chunk_that_was_folded,
        {.fold_age_ms = 10, .log_bytes = 8 * kKiB},

@@ -334,12 +334,13 @@ TEST_F(Jobs, ANewStandbyIsCompleteOnlyOnceItHasEverySlotWithoutItsClaims) {
   ASSERT_TRUE(cluster.run(owner.commit(next)));
 
   Checkpointer checkpointer(owner, extents);
+  AsyncMutex freeing(owner.env());
   while (checkpointer.has_slots_to_copy()) {
     EXPECT_FALSE(owner.view().copies.back().complete);
-    ASSERT_TRUE(cluster.run(checkpointer.copy_more()));
+    ASSERT_TRUE(cluster.run(checkpointer.copy_more(freeing)));
   }
   EXPECT_EQ(slots_of(owner.view().copies.back()), unclaimed);
-  ASSERT_TRUE(cluster.run(checkpointer.copy_more()));
+  ASSERT_TRUE(cluster.run(checkpointer.copy_more(freeing)));
   EXPECT_TRUE(owner.view().copies.back().complete);
   EXPECT_FALSE(checkpointer.copy_due());
 }
