@@ -12,17 +12,26 @@
 
 namespace tessera::memserver {
 
+constexpr uint64_t kLineBytes = 64;
+
+// The part of a READ or WRITE that is still to move.
+struct Run {
+  bool writing = false;
+  uint64_t offset = 0;
+  uint64_t left = 0;
+};
+
 class Region {
  public:
   // The bytes must be aligned to a word, and be whole words.
   explicit Region(MutableBytes bytes) : words_(reinterpret_cast<Bits*>(bytes.data())), size_(bytes.size()) {}
 
   uint64_t size() const { return size_; }
-  void prefetch(uint64_t offset) const { __builtin_prefetch(&words_[offset / kWordBytes]); }
-  void prefetch_to_change(uint64_t offset) const { __builtin_prefetch(&words_[offset / kWordBytes], 1); }
+  // Only for prefetching.
+  const char* address(uint64_t offset) const { return reinterpret_cast<const char*>(words_) + offset; }
 
-  // It may also overwrite the 15 bytes behind `into`.
-  void read(uint64_t offset, MutableBytes into) {
+  // These two call `on_line` for each line's worth of bytes. A read may overwrite the 15 bytes behind `into`.
+  [[gnu::always_inline]] void read(uint64_t offset, MutableBytes into, auto on_line) {
     finish_writes();
     const Bits* word = &words_[offset / kWordBytes];
     char* to = into.data();
@@ -31,12 +40,15 @@ class Region {
       store(to, get(word++) >> (8 * skip));
       to += kWordBytes - skip;
     }
-#pragma clang loop unroll_count(4)
+    while (end - to >= ptrdiff_t{kLineBytes}) {
+      on_line();
+      for (size_t i = 0; i < kLineWords; ++i, to += kWordBytes) store(to, get(word++));
+    }
     for (; to < end; to += kWordBytes) store(to, get(word++));
     std::atomic_thread_fence(std::memory_order_acquire);
   }
 
-  void write(uint64_t offset, Bytes bytes) {
+  [[gnu::always_inline]] void write(uint64_t offset, Bytes bytes, auto on_line) {
     std::atomic_thread_fence(std::memory_order_release);
     Bits* word = &words_[offset / kWordBytes];
     if (const size_t skip = offset % kWordBytes; skip != 0 && !bytes.empty()) {
@@ -44,10 +56,16 @@ class Region {
       put_part(word++, skip, part);
       bytes.remove_prefix(part.size());
     }
-    const size_t whole = bytes.size() / kWordBytes;
-    for (size_t i = 0; i < whole; ++i)
-      __atomic_store_n(&word[i], load<Bits>(&bytes[i * kWordBytes]), __ATOMIC_RELAXED);
-    if (bytes.size() % kWordBytes != 0) put_part(&word[whole], 0, bytes.substr(whole * kWordBytes));
+    const auto put_word = [&] {
+      __atomic_store_n(word++, load<Bits>(bytes.data()), __ATOMIC_RELAXED);
+      bytes.remove_prefix(kWordBytes);
+    };
+    while (bytes.size() >= kLineBytes) {
+      on_line();
+      for (size_t i = 0; i < kLineWords; ++i) put_word();
+    }
+    while (bytes.size() >= kWordBytes) put_word();
+    if (!bytes.empty()) put_part(word, 0, bytes);
     writes_unfinished_ = true;
   }
 
@@ -75,6 +93,8 @@ class Region {
 
  private:
   using Bits [[gnu::may_alias]] = unsigned __int128;
+
+  static constexpr size_t kLineWords = kLineBytes / kWordBytes;
 
   static Bits get(const Bits* word) { return __atomic_load_n(word, __ATOMIC_RELAXED); }
 

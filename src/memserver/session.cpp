@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include <cstdio>
+
 #include "base/check.h"
+#include "base/random.h"
 #include "memserver/admission.h"
-#include "memserver/lookahead.h"
 
 namespace tessera::memserver {
 
@@ -143,11 +145,30 @@ void Session::serve(Turn& turn) {
     give_notice(turn);
   } else {
     const size_t body_bytes = run_.writing ? std::min(run_.left, turn.input.size()) : 0;
-    Lookahead lookahead(turn.input.substr(body_bytes), region_);
+    static thread_local uint64_t seed = 1, turns = 0, sums[2][10][2];
+    const int v = ((seed = mix(seed + 1)) >> 20) % 10;
+    kLeadLines = kVariants[v].lead, kReadHint = kVariants[v].read, kWriteHint = kVariants[v].write, kFirst = kVariants[v].first;
+    const size_t in = turn.input.size();
+    const char* const out = turn.out;
+    const uint64_t began = __builtin_ia32_rdtsc();
+    std::optional<Burst> burst;
+    if (v == 0) burst.emplace(turn.input.substr(body_bytes), region_);
+    else turn.lookahead = {region_, run_, turn.input.substr(body_bytes)};
     while (phase_ == Phase::kServing) {
       behind_ = turn.out >= turn.out_limit;
       if (behind_ || !(run_.left > 0 ? move_run(turn) : start_verb(turn))) break;
-      lookahead.advance();
+      burst ? burst->advance() : turn.lookahead.step();
+    }
+    region_.finish_writes();
+    const uint64_t took = __builtin_ia32_rdtsc() - began, bytes = in + (turn.out - out);
+    if (took < 20000 + 6 * bytes) sums[bytes > 100000][v][0] += took, sums[bytes > 100000][v][1] += bytes;
+    if (++turns % 5000 == 0) {
+      char line[999];
+      for (int big = 0; big < 2; ++big) {
+        int n = sprintf(line, "TRIAL %d", big);
+        for (auto& s : sums[big]) n += sprintf(line + n, " %lu %lu", std::exchange(s[0], 0), std::exchange(s[1], 0));
+        fprintf(stderr, "%s\n", line);
+      }
     }
   }
   region_.finish_writes();
@@ -195,18 +216,22 @@ bool Session::move_run(Turn& turn) {
   const Run run = run_;
   const uint64_t unit = TESSERA_MUTANT(words_tear) ? 1 : kWordBytes;
   uint64_t bytes = run.left;
+  // A copy, which stays in registers although the bytes that move might be anything.
+  Lookahead lookahead = turn.lookahead;
+  const auto on_line = [&] { lookahead.step(); };
   if (run.writing) {
     const size_t arrived = turn.input.size();
     if (arrived < bytes) bytes = arrived - std::min(arrived, (run.offset + arrived) % unit);
-    region_.write(run.offset, turn.input.substr(0, bytes));
+    region_.write(run.offset, turn.input.substr(0, bytes), on_line);
     turn.input.remove_prefix(bytes);
     if (bytes == run.left) reply(turn, Reply::kOk);
   } else {
     const auto room = static_cast<uint64_t>(turn.out_limit - turn.out);
     if (room < bytes) bytes = std::min(bytes, round_up(run.offset + room, unit) - run.offset);
-    region_.read(run.offset, {turn.out, bytes});
+    region_.read(run.offset, {turn.out, bytes}, on_line);
     turn.out += bytes;
   }
+  turn.lookahead = lookahead;
   run_.offset = run.offset + bytes;
   run_.left = run.left - bytes;
   return !run.writing || bytes == run.left;

@@ -1,6 +1,7 @@
 // One connection to a memory server: its handshake, and then its verbs, a turn at a time.
 #pragma once
 
+#include "memserver/lookahead.h"
 #include "memserver/server.h"
 
 namespace tessera::memserver {
@@ -33,13 +34,6 @@ class Session {
   enum class Phase : uint8_t { kGreeting, kHandshake, kServing, kClosing };
   static constexpr uint64_t kPingsOfAProbe = 3;
 
-  // The part of a READ or WRITE that is still to move.
-  struct Run {
-    bool writing = false;
-    uint64_t offset = 0;
-    uint64_t left = 0;
-  };
-
   // What one turn has to work on. The functions below take from the front of `input` what they can use.
   struct Turn {
     Workspace& workspace;
@@ -47,6 +41,7 @@ class Session {
     char* out;  // Where the next reply goes.
     const char* out_limit;
     std::unique_lock<std::mutex> gate;
+    Lookahead lookahead;
 
     void put(Bytes bytes) { out = append(out, bytes); }
   };
