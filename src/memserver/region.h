@@ -27,8 +27,8 @@ class Region {
   explicit Region(MutableBytes bytes) : words_(reinterpret_cast<Bits*>(bytes.data())), size_(bytes.size()) {}
 
   uint64_t size() const { return size_; }
-  // Only for prefetching.
-  const char* address(uint64_t offset) const { return reinterpret_cast<const char*>(words_) + offset; }
+  // Into the second level of cache, which can wait for more lines at once than the first.
+  void prefetch(uint64_t offset) const { __builtin_prefetch(reinterpret_cast<char*>(words_) + offset, 0, 2); }
 
   // These two call `on_line` for each line's worth of bytes. A read may overwrite the 15 bytes behind `into`.
   [[gnu::always_inline]] void read(uint64_t offset, MutableBytes into, auto on_line) {

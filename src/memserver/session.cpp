@@ -2,10 +2,7 @@
 
 #include <algorithm>
 
-#include <cstdio>
-
 #include "base/check.h"
-#include "base/random.h"
 #include "memserver/admission.h"
 
 namespace tessera::memserver {
@@ -145,30 +142,11 @@ void Session::serve(Turn& turn) {
     give_notice(turn);
   } else {
     const size_t body_bytes = run_.writing ? std::min(run_.left, turn.input.size()) : 0;
-    static thread_local uint64_t seed = 1, turns = 0, sums[2][10][2];
-    const int v = ((seed = mix(seed + 1)) >> 20) % 10;
-    kLeadLines = kVariants[v].lead, kReadHint = kVariants[v].read, kWriteHint = kVariants[v].write, kFirst = kVariants[v].first;
-    const size_t in = turn.input.size();
-    const char* const out = turn.out;
-    const uint64_t began = __builtin_ia32_rdtsc();
-    std::optional<Burst> burst;
-    if (v == 0) burst.emplace(turn.input.substr(body_bytes), region_);
-    else turn.lookahead = {region_, run_, turn.input.substr(body_bytes)};
+    turn.lookahead = {region_, run_, turn.input.substr(body_bytes)};
     while (phase_ == Phase::kServing) {
       behind_ = turn.out >= turn.out_limit;
       if (behind_ || !(run_.left > 0 ? move_run(turn) : start_verb(turn))) break;
-      burst ? burst->advance() : turn.lookahead.step();
-    }
-    region_.finish_writes();
-    const uint64_t took = __builtin_ia32_rdtsc() - began, bytes = in + (turn.out - out);
-    if (took < 20000 + 6 * bytes) sums[bytes > 100000][v][0] += took, sums[bytes > 100000][v][1] += bytes;
-    if (++turns % 5000 == 0) {
-      char line[999];
-      for (int big = 0; big < 2; ++big) {
-        int n = sprintf(line, "TRIAL %d", big);
-        for (auto& s : sums[big]) n += sprintf(line + n, " %lu %lu", std::exchange(s[0], 0), std::exchange(s[1], 0));
-        fprintf(stderr, "%s\n", line);
-      }
+      turn.lookahead.step();
     }
   }
   region_.finish_writes();
@@ -216,7 +194,7 @@ bool Session::move_run(Turn& turn) {
   const Run run = run_;
   const uint64_t unit = TESSERA_MUTANT(words_tear) ? 1 : kWordBytes;
   uint64_t bytes = run.left;
-  // A copy, which stays in registers although the bytes that move might be anything.
+  // A copy can stay in registers while the bytes move.
   Lookahead lookahead = turn.lookahead;
   const auto on_line = [&] { lookahead.step(); };
   if (run.writing) {
