@@ -28,6 +28,10 @@ class BatchedPut final : public KeyWrites, public Pooled {
   }
 
   void begin() { requests_.splice(requests_.end(), queued_); }
+  void prefetch_request() const {
+    if (!requests_.empty()) pool::prefetch(&requests_.front(), sizeof(Submission));
+    __builtin_prefetch(data_.data(), 1);  // Its count of references lies in that line.
+  }
   // Returns false if the requests need a Write.
   bool choose_way(const Party& at);
   Way way() const { return way_; }

@@ -136,10 +136,7 @@ void PutBatch::step_commits() {
   Round& round = new_round();
   for_each_put([&](const Put& put) {
     const std::optional<Publication> publication = put->step(party(), commits_[put->commit], round, failed);
-    if (!publication) {
-      cluster().hints().prefetch(put->hash());
-      return true;
-    }
+    if (!publication) return true;
     if (publication->end == Publication::End::kPublished) [[likely]] {
       TESSERA_PROBE("batch published a put");
       put->end_as_published(party(), publication->seen);

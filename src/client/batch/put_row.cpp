@@ -6,6 +6,14 @@
 
 namespace tessera {
 
+void PutRow::fetch_ahead(size_t place) {
+  if (place < puts_.size()) pool::prefetch(puts_[place].get(), sizeof(BatchedPut));
+  if (place < kAhead || place - kAhead >= puts_.size()) return;
+  const BatchedPut& earlier = *puts_[place - kAhead];
+  earlier.prefetch_request();
+  cluster().hints().prefetch(earlier.hash());
+}
+
 Write& PutRow::hand_over(BatchedPut& put) {
   TESSERA_PROBE("put left its batch");
   put.release_latch(party());

@@ -17,9 +17,9 @@ class PutRow : public Row {
 
   // Drops those for which `stays` returns false.
   void for_each_put(auto stays) {
-    constexpr size_t kAhead = 2;
+    for (size_t i = 0; i < 2 * kAhead; ++i) fetch_ahead(i);
     for (size_t i = 0; i < puts_.size(); ++i) {
-      if (i + kAhead < puts_.size()) pool::prefetch(puts_[i + kAhead].get(), sizeof(BatchedPut));
+      fetch_ahead(i + (2 * kAhead));
       if (!stays(puts_[i])) puts_[i].reset();
     }
     std::erase(puts_, nullptr);
@@ -31,6 +31,11 @@ class PutRow : public Row {
   VerbRun slots_;
 
  private:
+  static constexpr size_t kAhead = 2;
+
+  // Fetches that put, and what an earlier one points to. Another process may have had the cache since the
+  // last round.
+  void fetch_ahead(size_t place);
   // It stands in no line, and so is never ended from outside or resumed.
   void end(Cause /*cause*/) final {}
   ShardId find_shard() const final { return party().shard_number; }
