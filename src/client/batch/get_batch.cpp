@@ -244,12 +244,12 @@ bool GetBatch::is_plain_answer(const Member& member, const Record& record) const
 }
 
 void GetBatch::check_records(Trip& trip) {
-  if (open_trips_ == trips_.size()) pool::prefetch(members_.data(), members_.size() * sizeof(Member));
-  // Trips end in different rounds, and another process may have the cache in between.
-  for (Place place = trip.first; place != 0; place = members_[place - 1].next) {
-    const Member& member = members_[place - 1];
-    __builtin_prefetch(key_of(member).data());
-    if (member.is_news) cluster().hints().prefetch(member.hash);
+  if (open_trips_ == trips_.size()) {
+    pool::prefetch(members_.data(), members_.size() * sizeof(Member));
+    pool::prefetch(keys_.data(), keys_.size());
+    for (const Member& member : members_) {
+      if (member.is_news) cluster().hints().prefetch(member.hash);
+    }
   }
   drop_if_abandoned();
   Shard& its = shard();
