@@ -24,6 +24,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Writes as rows](writes-as-rows.md)
 - [Gets in batches, and steps in phase](batches-of-gets.md)
 - [A tick's gets and puts as batches](batches.md)
+- [The last tenth of an operation's CPU time](cpu-time.md)
 - [Inserts in batches](inserts-in-batches.md)
 - [One get at a time](lone-gets.md)
 - [Requests that come one by one, and quiet clients](lone-requests.md)
