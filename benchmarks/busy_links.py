@@ -80,20 +80,24 @@ def describe(cluster: Narrow, status: Any) -> str:
 def watch_rebuild(cluster: Narrow, meter: Meter, seconds: int) -> dict[str, Any]:
     """Call it at the fault. Cleaning also does away with lost blocks, and counts as rebuilding here."""
     began = time.time()
-    sent, left = [], []
+    sent, left, status_s = [], [], []
     # A status reads every segment table, which shows in the p99 of its second.
     for end in (3, 15, *range(35, seconds, 40), seconds):
         time.sleep(max(began + end - time.time(), 0))
         sent.append(meter.print_table(f"until {end} s"))
+        asked = time.time()
         status = cluster.status()
+        status_s.append(round(time.time() - asked, 2))
         left.append(round(status["to_move_bytes"] / 1e6))
         print(describe(cluster, status), flush=True)
-    took = [int(s) for s in re.findall(r"has all its blocks again, after (\d+) s", logs_of(cluster))]
+    ends = re.findall(r"has all its blocks again, after (\d+) s; (\d+) MiB", logs_of(cluster))
     return {
         "sent_mbit_after": sent,
         "mb_to_move": left,
         "whole": status["whole"],
-        "shards_took_s": sorted(took),
+        "shards_took_s": sorted(int(took) for took, _ in ends),
+        "rebuilt_mib": sum(int(mib) for _, mib in ends),
+        "status_s": status_s,
     }
 
 
@@ -115,6 +119,9 @@ def main() -> int:
     parser.add_argument("--places", type=int, help="makes the keys placed ones")
     parser.add_argument("--mbit", type=int, default=250, help="of each server's link")
     parser.add_argument("--keeper-mbit", type=int, default=250)
+    parser.add_argument(
+        "--queue-ms", type=int, help="added to the keepers' round trips once they have connected"
+    )
     parser.add_argument("--keepers", type=int, default=2)
     parser.add_argument("--warmup", type=int, default=30)
     parser.add_argument("--before", type=int, default=15, help="seconds before the fault")
@@ -129,6 +136,8 @@ def main() -> int:
     figures: dict[str, Any] = {}
     with Narrow(options.keys, homes=options.servers // options.groups, **shape) as cluster:
         cluster.load_and_limit(options.mbit, options.keeper_mbit, **job)
+        for keeper in cluster.keepers if options.queue_ms else ():
+            cluster.lengthen(keeper, options.queue_ms)
         cluster.run("tune", *options.tune.split()).check_returncode()
         victim = cluster.node_at(cluster.home())
 

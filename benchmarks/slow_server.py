@@ -80,7 +80,7 @@ def main() -> int:
     parser.add_argument(
         "--least-packet", type=int, default=0, help="bytes that a packet counts as, so that messages bind"
     )
-    parser.add_argument("--round-trip-ms", type=int, default=0, help="needs vde2, and twice the cores")
+    parser.add_argument("--round-trip-ms", type=int, default=0, help="needs twice the cores")
     parser.add_argument("--seconds", type=int, default=15)
     options = parser.parse_args()
     isolate()

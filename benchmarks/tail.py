@@ -2,8 +2,7 @@
 """Latency against load where the network is the limit. It prints a line of JSON for each run.
 
 Ten servers, all of them homes, each have a link of limited rate, and the traffic is encrypted. It needs eight
-idle cores and tc, and for a longer round trip Debian's vde-switch and vde-wirefilter. TESSERA_BIN names the
-folder of the programs.
+idle cores and tc. TESSERA_BIN names the folder of the programs.
 """
 
 import argparse

@@ -5,6 +5,7 @@ no limit. No path is loopback, so all traffic is encrypted. Call isolate() first
 import os
 import statistics
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -27,7 +28,7 @@ class Narrow(ByHand):
     def plug(self, node: str) -> None:
         super().plug(node)
         if self.round_trip_ms and node in self.servers:
-            self.lengthen(node)
+            self.lengthen(node, self.round_trip_ms)
 
     def load_and_limit(self, mbit: int, keeper_mbit: int, **job: Any) -> None:
         self.bench(**{"keys": self.keys, "clients": len(self.servers) // 5, "rate": 1000, "seconds": 1} | job)
@@ -41,22 +42,20 @@ class Narrow(ByHand):
             command = [*inside, "tc", "qdisc", "replace", "dev", device, "root", *discipline.split()]
             subprocess.run(command, check=True)
 
-    def lengthen(self, node: str) -> None:
-        """Passes the node's link through VDE's wirefilter, which needs no netem in the kernel."""
-        near, far, bridge, hub = f"near-{node}", f"far-{node}", f"br-{node}", self.dir / f"hub-{node}"
+    def lengthen(self, node: str, round_trip_ms: int) -> None:
+        near, far, bridge = f"near-{node}", f"far-{node}", f"br-{node}"
         router = self.ips[node].rpartition(".")[0] + ".1/24"
+        ip(*(f"tuntap add {tap} mode tap" for tap in (near, far)), f"link add {bridge} type bridge")
+        self.spawn(sys.executable, Path(__file__).with_name("delay_line.py"), near, far, round_trip_ms / 2)
+        ip(*(f"link set {device} txqueuelen 10000 up" for device in (near, far, bridge)))
+        show = ["ip", "link", "show", far]
+        until(lambda: b"LOWER_UP" in subprocess.check_output(show), 20, "the delay line is open")
         ip(
-            *(f"tuntap add {tap} mode tap" for tap in (near, far)),
-            f"link add {bridge} type bridge",
             f"addr del {router} dev {node}",
             f"addr add {router} dev {far}",
             *(f"link set {device} master {bridge}" for device in (node, near)),
-            *(f"link set {device} up" for device in (near, far, bridge)),
         )
-        quiet = {"stdin": subprocess.PIPE, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        self.spawn("vde_switch", "--hub", "--tap", near, "--sock", hub, **quiet)
-        until((hub / "ctl").exists, 5, "the hub listens")
-        self.spawn("wirefilter", "-v", f"{hub}:tap://{far}", "-d", self.round_trip_ms / 2, **quiet)
+        ip("neigh flush all", inside=self.inside[node])
 
     def silence(self, node: str) -> None:
         self.shape(node, "pfifo limit 0")
