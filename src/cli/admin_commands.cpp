@@ -22,6 +22,7 @@ namespace {
 
 struct Options {
   SpecOptions shape;
+  uint32_t groups = 0;
   TuningOptions tuning;
   bool json = false;
   bool yes = false;
@@ -42,12 +43,16 @@ void create(const Options& options) {
   for (const ServerSpec& server : admin.config().servers) {
     if (!only_votes(server)) with_data.push_back(server.address);
   }
-  Spec spec = options.shape.plan(admin.config().servers, admin.measure(with_data));
+  std::vector<ServerSpec> servers = admin.config().servers;
+  options.shape.group(servers, options.groups);
+  Spec spec = options.shape.plan(std::move(servers), admin.measure(with_data));
   if (options.for_restore) spec.start_lost();
   admin.create(spec);
-  std::cout << fmt::format("Created a cluster of {} at {}+{}, with {}.\n",
+  const size_t groups = groups_in(spec).size();
+  std::cout << fmt::format("Created a cluster of {} at {}+{}, with {}{}.\n",
                            count_text(with_data.size(), "server"), spec.geometry.k, spec.geometry.m,
-                           count_text(spec.geometry.shards, "shard"))
+                           count_text(spec.geometry.shards, "shard"),
+                           groups > 1 ? fmt::format(" in {} groups", groups) : "")
             << std::flush;
   if (const auto keepers = admin.live_keepers(); keepers && keepers->empty()) {
     std::cout << "It will serve once a `tessera keeper` runs.\n";
@@ -319,6 +324,11 @@ void add_admin_commands(CLI::App& app) {
 
   CLI::App& found = add("create", "Make a cluster of the running servers in the configuration file", create);
   options->shape.add_to(found);
+  found
+      .add_option("--groups", options->groups,
+                  "Groups to deal the servers into, if the file numbers none (default: one, but one for each "
+                  "ten servers if M is 1)")
+      ->check(CLI::Range(1U, kMaxShards).description(""));
   found.add_flag("--for-restore", options->for_restore, "Let no key be absent until a restore has finished");
   options->waiting.add_options(found);
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <variant>
 
+#include "admin/grouping.h"
 #include "command/options.h"
 #include "config/config.h"
 #include "format/vote_only.h"
@@ -139,6 +140,15 @@ void SpecOptions::add_to(CLI::App& command) {
           "The read lease; 0 asks the standbys on every get (default: 100)")
       ->check(CLI::Range(0, 2000).description(""));
   tuning_.add_to(command);
+}
+
+void SpecOptions::group(std::span<ServerSpec> servers, uint32_t groups) const {
+  if (std::ranges::any_of(servers, &ServerSpec::group)) {
+    if (groups != 0) fail(kBadInput, "the configuration file numbers the groups, so leave out --groups");
+    return;
+  }
+  if (groups > servers.size()) fail(kBadInput, "--groups is more than there are servers");
+  deal_into_groups(servers, groups != 0 ? groups : usual_groups(k_, m_, servers));
 }
 
 Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) const {

@@ -29,6 +29,8 @@ class SpecOptions {
   void add_to(CLI::App& command);
   // Ends the command if no cluster can have this shape.
   Spec plan(std::vector<ServerSpec> servers, uint64_t region_bytes) const;
+  // Unless the servers name groups, deals them into so many, or with 0 into the usual number.
+  void group(std::span<ServerSpec> servers, uint32_t groups) const;
 
  private:
   uint32_t k_ = 4;
