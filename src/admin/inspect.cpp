@@ -41,6 +41,35 @@ View without_racks(View view) {
   return view;
 }
 
+// One segment for each set of servers, which is all that its protection rests on. Thousands share a few.
+std::vector<Segment> one_of_each_layout(const std::vector<Segment>& segments) {
+  std::set<std::vector<uint32_t>> seen;
+  std::vector<Segment> layouts;
+  for (const Segment& segment : segments) {
+    std::vector<uint32_t> members;
+    std::ranges::transform(segment.columns, std::back_inserter(members), &Column::member);
+    std::ranges::sort(members);
+    if (seen.insert(std::move(members)).second) layouts.push_back(segment);
+  }
+  return layouts;
+}
+
+// With the voters that a keeper elects if it is told that the servers which are down may be up. That gives
+// their racks their votes back.
+struct Reelection {
+  std::set<std::string> down;
+  View view;
+
+  explicit Reelection(const View& present) {
+    for (const Member& each : present.members) {
+      if (!each.up && !present.is_displaced(each)) down.insert(each.address);
+    }
+    if (down.empty()) return;
+    view = present;
+    view.voters = elect_voters(present, down);
+  }
+};
+
 void judge_by_shards(ClusterStatus& status) {
   status.serving = std::ranges::all_of(status.shards, &ShardStatus::serving) &&
                    std::ranges::none_of(status.shards, &ShardStatus::awaits_restore);
@@ -49,7 +78,8 @@ void judge_by_shards(ClusterStatus& status) {
 
 class Inspection {
  public:
-  Inspection(Env& env, ClientSettings settings) : env_(env), cluster_(env, std::move(settings)) {}
+  Inspection(Env& env, ClientSettings settings, const ClusterStatus& earlier)
+      : env_(env), earlier_(earlier), cluster_(env, std::move(settings)) {}
 
   Task<ClusterStatus> run() {
     const Duration usual = cluster_.settings().silence;
@@ -79,11 +109,15 @@ class Inspection {
     }
     co_await reads.join();
     co_await compare_progress();
+    match_members();
     if (servers_.size() < spec_.servers.size()) co_await read_pulses();
     status_.shards.resize(views_.size());
     segments_.resize(views_.size());
     for (const View& view : views_) reads.spawn(read_shard(view));
     co_await reads.join();
+    for (const auto& segments : segments_)
+      layouts_.push_back(segments ? one_of_each_layout(*segments) : std::vector<Segment>());
+    for (const View& view : views_) reelections_.emplace_back(view);
 
     const std::vector<uint64_t> last_revisions = revisions();
     first_revisions.resize(last_revisions.size());
@@ -104,12 +138,15 @@ class Inspection {
   }
 
  private:
-  // Ends the wait for a server after the usual silence, unless the latest views have it as up.
+  // Ends the wait for a server after the usual silence, unless the latest views have it as up. One that
+  // was silent through the earlier reading has had that wait.
   Task<> watch_silence(Duration usual) {
     for (;;) {
       co_await sleep_for(env_, usual / 10);
       cluster_.peers().for_each([&](Peer& peer) {
-        if (peer.current() == nullptr || !peer.current()->quiet_since(env_.now() - usual)) return;
+        const ServerStatus* before = earlier_.find(peer.address());
+        const Duration wait = before != nullptr && before->silent ? usual / 10 : usual;
+        if (peer.current() == nullptr || !peer.current()->quiet_since(env_.now() - wait)) return;
         if (const Shard* shard = shard_that_counts_on(peer.address())) {
           cluster_.look_for_views(*shard);
         } else {
@@ -222,10 +259,18 @@ class Inspection {
 
   // Null unless that incarnation has answered.
   const ServerReading* reading_of(const View& view, uint32_t id) const {
-    const Member* member = view.member(id);
-    if (member == nullptr) return nullptr;
-    const auto found = servers_.find(member->address);
-    return found != servers_.end() && found->second.is(*member) ? &found->second : nullptr;
+    const auto found = readings_[view.shard].find(id);
+    return found != readings_[view.shard].end() ? found->second : nullptr;
+  }
+
+  void match_members() {
+    for (const View& view : views_) {
+      auto& readings = readings_.emplace_back();
+      for (const Member& member : view.members) {
+        const auto found = servers_.find(member.address);
+        if (found != servers_.end() && found->second.is(member)) readings[member.id] = &found->second;
+      }
+    }
   }
 
   // Whether that member has answered at any address, whatever the view says of it.
@@ -273,7 +318,10 @@ class Inspection {
         std::ranges::count_if(table, is_taken) * status_.geometry.log_unit_bytes;
   }
 
+  // No record lies in a segment that one copy lacks, so the other copies are read only where the first has
+  // one.
   Task<> read_shard(const View& view) {
+    std::optional<std::vector<uint32_t>> in_use;
     for (const Copy& copy : view.copies) {
       const ServerReading* server = reading_of(view, copy.member);
       if (server == nullptr) continue;
@@ -291,7 +339,9 @@ class Inspection {
         status_.shards[view.shard].passes = passes;
         if (!status_.is_attended(status_.shards[view.shard])) co_await measure_log(*server->link, view);
       }
-      const auto table = co_await read_segments(*server->link, view, copy);
+      std::vector<uint32_t> entries = in_use ? *in_use : all_segment_entries(status_.geometry);
+      const auto table = co_await read_segments(*server->link, view, copy, entries);
+      if (table && !in_use) in_use = std::move(entries);
       if (table) merge(*table, segments_[view.shard]);
       if (!table && !TESSERA_MUTANT(whole_unread)) half_read_.insert(view.shard);
       EpochWord latest;
@@ -308,7 +358,7 @@ class Inspection {
   int can_lose(const View& view, const IsAlive& alive) const {
     if (!segments_[view.shard]) return -1;
     int least = std::min(index_can_lose(view, alive), static_cast<int>(status_.geometry.m));
-    for (const Segment& segment : *segments_[view.shard])
+    for (const Segment& segment : layouts_[view.shard])
       least = std::min(least, segment_can_lose(view, segment, alive));
     return least;
   }
@@ -327,7 +377,7 @@ class Inspection {
       return segment_can_lose(view, segment, members) >= 0;
     };
     return (view.copies.empty() ? view.revision != 0 : index_can_lose(view, members) >= 0) &&
-           (!segments_[view.shard] || std::ranges::all_of(*segments_[view.shard], is_readable));
+           std::ranges::all_of(layouts_[view.shard], is_readable);
   }
 
   // Notes whether the shard is unseen, whether it is short, and whether it is unsettled.
@@ -339,9 +389,8 @@ class Inspection {
     const auto lacks_a_block = [&](const Segment& segment) {
       return !std::ranges::all_of(segment.columns, alive, &Column::member);
     };
-    const auto& segments = segments_[view.shard];
     if (std::cmp_less_equal(std::ranges::count_if(view.copies, protects), status_.geometry.m) ||
-        (segments && std::ranges::any_of(*segments, lacks_a_block)))
+        std::ranges::any_of(layouts_[view.shard], lacks_a_block))
       short_.insert(view.shard);
     // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
     // And the present keeper may have moved a block there, which no table shows yet.
@@ -483,18 +532,11 @@ class Inspection {
       return "too few servers of its group would be left without " + member.address +
              (lack ? "; " + *lack : "");
     }
-    // A keeper that is told that a server which is down may be up gives that one's rack its votes back.
-    std::set<std::string> down;
-    for (const Member& each : view.members) {
-      if (!each.up && !view.is_displaced(each)) down.insert(each.address);
-    }
-    if (!down.empty() && member.up && !TESSERA_MUTANT(dead_rack_never_votes)) {
-      View next = view;
-      next.voters = elect_voters(view, down);
-      if (!next.voters.empty() && quorum_can_lose(next, others) < 0)
-        return "too few votes might be left without " + member.address + ", while " + *down.begin() +
-               " is down";
-    }
+    if (const auto& [down, next] = reelections_[view.shard]; !next.voters.empty() && member.up &&
+                                                             quorum_can_lose(next, others) < 0 &&
+                                                             !TESSERA_MUTANT(dead_rack_never_votes))
+      return "too few votes might be left without " + member.address + ", while " + *down.begin() +
+             " is down";
     return std::nullopt;
   }
 
@@ -531,7 +573,7 @@ class Inspection {
     const auto holds = [id](const Segment& segment) {
       return std::ranges::count(segment.columns, id, &Column::member) != 0;
     };
-    const bool involved = !segments_[view.shard] || std::ranges::any_of(*segments_[view.shard], holds) ||
+    const bool involved = !segments_[view.shard] || std::ranges::any_of(layouts_[view.shard], holds) ||
                           std::ranges::count(view.copies, id, &Copy::member) != 0 ||
                           std::ranges::count(view.retired, id, &Copy::member) != 0;
     server.holds_data = server.holds_data || involved;
@@ -632,6 +674,7 @@ class Inspection {
   }
 
   Env& env_;
+  const ClusterStatus& earlier_;  // The reading that this one repeats, or an empty one.
   Cluster cluster_;
   ClusterStatus status_;
   std::set<ShardId> overtaken_;       // Shards whose view changed as they were read.
@@ -648,6 +691,9 @@ class Inspection {
   // To the servers that did not answer. Nothing waits for these, since a refusal takes only one round trip.
   std::map<std::string, std::unique_ptr<Link>> redials_;
   std::vector<std::optional<std::vector<Segment>>> segments_;
+  std::vector<std::vector<Segment>> layouts_;  // See one_of_each_layout().
+  std::vector<Reelection> reelections_;
+  std::vector<std::map<uint32_t, const ServerReading*>> readings_;  // By shard and member.
   std::vector<Pulse> pulses_;  // Of the keepers that are running. They are read only if a server is missing.
   Scope watcher_;
 };
@@ -684,7 +730,7 @@ Task<ClusterStatus> inspect(Env& env, ClientSettings settings) {
   constexpr Duration kUsualPause = 100ms;
   ClusterStatus earlier;
   for (int tries = 1;; ++tries) {
-    Inspection inspection(env, settings);
+    Inspection inspection(env, settings, earlier);
     ClusterStatus status = co_await inspection.run();
     // A link must not be destroyed from inside its own event.
     co_await sleep_for(env, 0ns);

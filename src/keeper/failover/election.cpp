@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/check.h"
 #include "format/vote_only.h"
@@ -120,16 +121,19 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, bool 
 
 int can_lose(const View& view, const std::vector<Voter>& voters,
              const std::function<bool(uint32_t member)>& alive) {
-  std::map<std::string_view, uint64_t> weights;
-  for (const Voter& voter : voters) {
-    if (alive(voter.member)) weights[view.member(voter.member)->failure_domain()] += voter.weight;
-  }
-  const auto is_left = [&](uint32_t id) {
-    return alive(id) && weights.contains(view.member(id)->failure_domain());
-  };
+  std::map<std::string_view, uint32_t> weights;
+  uint32_t absent = 0;
+  for (const Voter& voter : voters)
+    (alive(voter.member) ? weights[view.member(voter.member)->failure_domain()] : absent) += voter.weight;
+  // They vote as blocs, numbered in the order of their loss: those that are absent, and then the heaviest.
+  std::vector<Voter> blocs{{.weight = absent}};
+  for (const uint32_t weight : std::views::values(weights)) blocs.push_back({.weight = weight});
+  std::ranges::sort(std::span(blocs).subspan(1), std::greater(), &Voter::weight);
+  for (uint32_t number = 0; number < blocs.size(); ++number) blocs[number].member = number;
   int losses = -1;
-  for (; Tally(voters, is_left).is_quorum(); ++losses)
-    weights.erase(std::ranges::max_element(weights, {}, [](const auto& each) { return each.second; }));
+  while (losses < std::ssize(weights) &&
+         Tally(blocs, [&](uint32_t bloc) { return std::cmp_greater(bloc, losses + 1); }).is_quorum())
+    ++losses;
   return losses;
 }
 

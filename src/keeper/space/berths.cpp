@@ -134,14 +134,18 @@ std::vector<std::vector<uint32_t>> place_copies(const Geometry& geometry, const 
     for (const uint32_t ordinal : order) {
       std::vector<uint32_t>& ranked = placement[ordinal];
       const auto next = ranked.begin() + copy;
-      const auto best = std::ranges::min_element(next, ranked.end(), {}, [&](uint32_t member) {
+      const auto cost = [&](uint32_t member) {
         const Group::Server& server = *servers.at(member);
         const auto is_in_its_rack = [&](uint32_t other) {
           return servers.at(other)->domain == server.domain;
         };
         return std::tuple(std::any_of(ranked.begin(), next, is_in_its_rack),
                           !server.has_berths || server.slow, std::max(held[member] + 1, most));
-      });
+      };
+      // Nearly always, nothing can beat the first.
+      const auto best = cost(*next) == std::tuple(false, false, most)
+                            ? next
+                            : std::ranges::min_element(next, ranked.end(), {}, cost);
       ++held[*best];
       std::rotate(next, best, best + 1);
     }

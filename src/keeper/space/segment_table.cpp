@@ -1,5 +1,6 @@
 #include "keeper/space/segment_table.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "base/check.h"
@@ -31,19 +32,39 @@ uint64_t SegmentState::unswept_bytes(int64_t by_ms) const {
   return bytes;
 }
 
+std::vector<uint32_t> all_segment_entries(const Geometry& geometry) {
+  std::vector<uint32_t> entries(geometry.max_segments);
+  std::iota(entries.begin(), entries.end(), 0);
+  return entries;
+}
+
 Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& view, const Copy& copy) {
+  std::vector<uint32_t> entries = all_segment_entries(view.geometry());
+  co_return co_await read_segments(link, view, copy, entries);
+}
+
+Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& view, const Copy& copy,
+                                                        std::vector<uint32_t>& entries) {
   const CopyLayout layout(view);
-  std::string table(layout.segment_table_bytes(), 0);
+  const uint64_t entry_bytes = segment_entry_bytes(view.geometry());
+  std::string table(entries.size() * entry_bytes, 0);
   Round round;
-  layout.for_each_part(copy, layout.segment_entry(0), table.size(),
-                       [&](RegionOffset at, uint64_t done, uint64_t length) {
-                         round.read(link, at, {table.data() + done, length});
-                       });
+  for (size_t first = 0, end = 1; first < entries.size(); first = end++) {
+    while (end < entries.size() && entries[end] == entries[end - 1] + 1) ++end;
+    layout.for_each_part(copy, layout.segment_entry(entries[first]), (end - first) * entry_bytes,
+                         [&](RegionOffset at, uint64_t done, uint64_t length) {
+                           round.read(link, at, {&table[(first * entry_bytes) + done], length});
+                         });
+  }
   if (!co_await round) co_return std::nullopt;
   std::vector<Segment> segments;
-  for (uint64_t at = 0; at < table.size(); at += segment_entry_bytes(view.geometry())) {
-    correct_segment_header(&table[at]);
-    if (auto segment = decode_segment(view.geometry(), Bytes(table).substr(at));
+  char* stored = table.data();
+  for (const uint32_t entry : std::exchange(entries, {})) {
+    char* header = std::exchange(stored, stored + entry_bytes);
+    if (load<Word>(header) == Word{}) continue;
+    entries.push_back(entry);
+    correct_segment_header(header);
+    if (auto segment = decode_segment(view.geometry(), {header, entry_bytes});
         segment && is_its_own(view, *segment))
       segments.push_back(std::move(*segment));
   }

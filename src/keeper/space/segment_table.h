@@ -64,6 +64,10 @@ struct SegmentState {
 
 // The segment table of one copy. An entry with a damaged header is left out.
 Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& view, const Copy& copy);
+// The same for some of its entries, in their order. It keeps in the list only those that are not blank.
+Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& view, const Copy& copy,
+                                                        std::vector<uint32_t>& entries);
+std::vector<uint32_t> all_segment_entries(const Geometry& geometry);
 
 class SegmentTable {
  public:
