@@ -316,6 +316,8 @@ Time Scheduler::rebuilding_due() {
 }
 
 Task<bool> Scheduler::rebuild() {
+  // The keeper's own link may be what is short, and writers wait for its folds.
+  if (folder_.paces_writers()) rebuilder_.forgive_arrears();
   const bool finished = co_await rebuilder_.move_more();
   for (const uint32_t segment : rebuilder_.take_suspects()) scrubber_.hurry(segment);
   co_return finished;

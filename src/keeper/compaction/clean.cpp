@@ -36,7 +36,7 @@ bool Cleaner::has_room_for_fellows(size_t count) const {
   const uint32_t k = widest_k(owner_.view(), free);
   const size_t wanted = count + 2;
   for (size_t placed = 0; placed < wanted; ++placed) {
-    if (!place_segment(owner_.view(), k, free)) return false;
+    if (!place_segment(owner_.view(), k, free, extents_.roles())) return false;
   }
   return segments_.all().size() + wanted <= owner_.geometry().max_segments;
 }

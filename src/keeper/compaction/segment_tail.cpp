@@ -30,10 +30,10 @@ std::optional<Segment> SegmentTail::plan_segment(uint64_t record_bytes) const {
   // server would not be.
   const uint32_t k = widest_k(view, free);
   if (record_bytes > k * geometry.extent_bytes) return std::nullopt;
-  auto segment = place_segment(view, k, free);
+  auto segment = place_segment(view, k, free, extents_.roles());
   size_t entries = segments_.all().size() + 1;
   if (segment && reserve_ == Reserve::kLeave) {
-    const size_t spares = place_room_to_clean(view, free);
+    const size_t spares = place_room_to_clean(view, free, extents_.roles());
     if (spares == 0) return std::nullopt;
     entries += spares;
   }

@@ -60,12 +60,18 @@ Task<bool> Checkpointer::copy_more(AsyncMutex& freeing) {
   if (copying_in_epoch_ != owner_.view().epoch) {
     if (!co_await read_marks(targets)) co_return false;
     copying_in_epoch_ = owner_.view().epoch;
+    stepped_at_.reset();
     co_return true;
   }
   if (copied_ < kEndOfIndex) {
     const uint64_t all = owner_.layout().slots();
-    const uint64_t fitting =
-        std::clamp(owner_.spare().step_bytes() / kWordBytes, all / kMostSteps, divide_up(all, kLeastSteps));
+    // A step makes up for the time that the last has spent on round trips and on waiting for its turn.
+    const Time now = owner_.env().now();
+    const Duration cycle = std::min(now - std::exchange(stepped_at_, now).value_or(now), kLongestGivingWay);
+    const uint64_t due =
+        TESSERA_MUTANT(index_copy_loses_time) ? 0 : all * (cycle / 1ms) / (kLongestGivingWay / 1ms);
+    const uint64_t fitting = std::clamp(std::max(owner_.spare().step_bytes() / kWordBytes, due),
+                                        all / kMostSteps, divide_up(all, kLeastSteps));
     IndexWalk walk(owner_, copied_, std::min(fitting, 8 * kSlotsPerStep));
     const Duration share = kLongestGivingWay * static_cast<int64_t>(walk.count()) / static_cast<int64_t>(all);
     const Time until = TESSERA_MUTANT(index_copy_fills_the_links) ? Time::min() : owner_.env().now() + share;

@@ -27,6 +27,7 @@ class Checkpointer {
   Extents& extents_;
   Epoch copying_in_epoch_{};
   IndexPoint copied_;
+  std::optional<Time> stepped_at_;
 };
 
 }  // namespace tessera

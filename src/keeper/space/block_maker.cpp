@@ -9,8 +9,18 @@ namespace {
 constexpr uint64_t kMostRead = kMiB;
 // A part takes two round trips, which are slow just when the reserve is needed.
 constexpr uint64_t kReservedPartsInASecond = 10;
+// A flow is cut into so many parts, or more if they would be too large. As many may be under way.
+constexpr uint64_t kPartsOfAFlow = 32;
 
 }  // namespace
+
+// What the parts of a flow share.
+struct BlockMaker::Flight {
+  Signal moved;
+  uint64_t checked;  // The parts before this offset.
+  uint64_t parts = 0;
+  Result result = Result::kGood;
+};
 
 BlockMaker::BlockMaker(const Geometry& geometry, ShardId shard, Segment segment, uint32_t column, bool lost,
                        Column target)
@@ -39,6 +49,46 @@ Task<BlockMaker::Result> BlockMaker::make_more(SegmentReader& reader, SpareLinks
   co_return result;
 }
 
+Task<BlockMaker::Result> BlockMaker::make_more(Env& env, SegmentReader& reader, Flow flow,
+                                               std::function<bool()> goes_on) {
+  const uint64_t first = next_;
+  const uint64_t end = first + round_up(flow.bytes, cell_bytes_);
+  const uint64_t usual_cells =
+      std::max<uint64_t>(std::min(flow.bytes / kPartsOfAFlow, kMostRead / segment_.k) / cell_bytes_, 1);
+  Flight flight{.moved = Signal(env), .checked = first};
+  TaskGroup parts(env);
+  for (const Time began = env.now(); next_ < end && flight.result == Result::kGood && goes_on();) {
+    if (flight.parts == kPartsOfAFlow || next_ - flight.checked > flow.most_unanswered) {
+      co_await flight.moved.wait();
+    } else if (const Time due = began + time_for(next_ - first, flow.bytes_per_s); env.now() < due) {
+      co_await sleep_for(env, due - env.now());
+    } else {
+      const uint64_t cells = std::min(usual_cells, (end - next_) / cell_bytes_);
+      parts.spawn(decode_beside_others(reader, next_, cells, flight));
+      next_ += cells * cell_bytes_;
+    }
+  }
+  co_await parts.join();
+  co_return flight.result;
+}
+
+Task<> BlockMaker::decode_beside_others(SegmentReader& reader, uint64_t at, uint64_t cells, Flight& flight) {
+  ++flight.parts;
+  const Buffer room(cells * cell_bytes_ * segment_.columns.size());
+  const MutableBytes data = room.writable().first(cells * cell_bytes_ * segment_.k);
+  const bool was_read = co_await reader.read_stripes(segment_, at * segment_.k, data);
+  while (flight.checked != at) co_await flight.moved.wait();
+  if (flight.result == Result::kGood && !was_read) flight.result = Result::kInterrupted;
+  if (flight.result == Result::kGood && !passes_checks(at, bytes_in(data)) && !TESSERA_MUTANT(flow_unchecked))
+    flight.result = Result::kDamaged;
+  flight.checked += cells * cell_bytes_;
+  flight.moved.notify();
+  if (flight.result == Result::kGood && !co_await write(reader, at, room.writable(), nullptr, Time::max()))
+    flight.result = Result::kInterrupted;
+  --flight.parts;
+  flight.moved.notify();
+}
+
 // A plain copy spreads no damage, so nothing is checked.
 Task<BlockMaker::Result> BlockMaker::copy(SegmentReader& reader, SpareLinks& spare, MutableBytes room) {
   const Column& source = segment_.columns[column_];
@@ -55,25 +105,31 @@ Task<BlockMaker::Result> BlockMaker::copy(SegmentReader& reader, SpareLinks& spa
 // Decoded from records that had not passed their checksums, a block would take on any damage of the others.
 Task<BlockMaker::Result> BlockMaker::decode(SegmentReader& reader, SpareLinks& spare, MutableBytes room,
                                             uint64_t cells, Time until) {
-  const uint64_t stripe_bytes = segment_.k * cell_bytes_;
-  const uint64_t parity_bytes = (segment_.columns.size() - segment_.k) * cell_bytes_;
-  const MutableBytes data = room.first(cells * stripe_bytes);
+  const MutableBytes data = room.first(cells * cell_bytes_ * segment_.k);
   if (!co_await reader.read_stripes(segment_, next_ * segment_.k, data, &spare, until))
     co_return Result::kInterrupted;
-  if (!passes_checks(bytes_in(data)) && !TESSERA_MUTANT(rebuild_unchecked)) co_return Result::kDamaged;
+  if (!passes_checks(next_, bytes_in(data)) && !TESSERA_MUTANT(rebuild_unchecked)) co_return Result::kDamaged;
+  co_return co_await write(reader, next_, room, &spare, until) ? Result::kGood : Result::kInterrupted;
+}
 
+// The room has the part's stripes, and behind them space for their parity.
+Task<bool> BlockMaker::write(SegmentReader& reader, uint64_t at, MutableBytes room, SpareLinks* spare,
+                             Time until) {
+  const uint64_t cells = room.size() / cell_bytes_ / segment_.columns.size();
+  const uint64_t stripe_bytes = segment_.k * cell_bytes_;
+  const uint64_t parity_bytes = (segment_.columns.size() - segment_.k) * cell_bytes_;
   Link* to = reader.link_to(target_);
-  if (to == nullptr) co_return Result::kInterrupted;
-  SpareRound round(&spare, until);
+  if (to == nullptr) co_return false;
+  SpareRound round(spare, until);
   for (uint64_t cell = 0; cell < cells; ++cell) {
-    char* stripe = &data[cell * stripe_bytes];
-    char* parity = room.data() + data.size() + (cell * parity_bytes);
+    char* stripe = &room[cell * stripe_bytes];
+    char* parity = room.data() + (cells * stripe_bytes) + (cell * parity_bytes);
     const char* made = column_ < segment_.k
                            ? stripe + (column_ * cell_bytes_)
                            : reader.code(segment_).encode_stripe(cell_bytes_, stripe, parity)[column_];
-    round.write(*to, reader.address(target_, next_ + (cell * cell_bytes_)), {made, cell_bytes_});
+    round.write(*to, reader.address(target_, at + (cell * cell_bytes_)), {made, cell_bytes_});
   }
-  co_return co_await round.carry() ? Result::kGood : Result::kInterrupted;
+  co_return co_await round.carry();
 }
 
 // No checksum covers the zeros behind a record or a padding mark, but they take part in the parity.
@@ -82,9 +138,9 @@ bool BlockMaker::is_sound(Bytes stored) const {
   return record && stored.find_first_not_of('\0', record->size()) == Bytes::npos;
 }
 
-bool BlockMaker::passes_checks(Bytes stripes) {
+bool BlockMaker::passes_checks(uint64_t at, Bytes stripes) {
   const uint64_t stripe_bytes = segment_.k * cell_bytes_;
-  const uint64_t end = (next_ * segment_.k) + stripes.size();
+  const uint64_t end = (at * segment_.k) + stripes.size();
   const auto size_of = [](Bytes start) {
     return start.size() < kRecordHeaderBytes
                ? kRecordHeaderBytes

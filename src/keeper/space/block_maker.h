@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "format/record.h"
+#include "keeper/space/reserve.h"
 #include "remote/segment_reader.h"
 
 namespace tessera {
@@ -23,12 +24,20 @@ class BlockMaker {
   // However busy the links are, it decodes `least_bytes_per_s`.
   Task<Result> make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch,
                          uint64_t least_bytes_per_s = 0);
+  // Decodes the flow's bytes, which the block must have left, and does not give way. It begins no more parts
+  // once `goes_on` is false.
+  Task<Result> make_more(Env& env, SegmentReader& reader, Flow flow, std::function<bool()> goes_on);
 
  private:
+  struct Flight;
+
   Task<Result> copy(SegmentReader& reader, SpareLinks& spare, MutableBytes room);
   Task<Result> decode(SegmentReader& reader, SpareLinks& spare, MutableBytes room, uint64_t cells,
                       Time until);
-  bool passes_checks(Bytes stripes);
+  Task<> decode_beside_others(SegmentReader& reader, uint64_t at, uint64_t cells, Flight& flight);
+  // These take the offset of a part in the block. Parts must be checked in their order.
+  Task<bool> write(SegmentReader& reader, uint64_t at, MutableBytes room, SpareLinks* spare, Time until);
+  bool passes_checks(uint64_t at, Bytes stripes);
   bool is_sound(Bytes stored) const;
 
   RecordCodec codec_;

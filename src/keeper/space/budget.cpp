@@ -64,7 +64,7 @@ int64_t Budget::gain_by(uint64_t index_slots) {
 bool Budget::leaves_room_to_clean(uint64_t extents) const {
   if (!room_ || extents <= owner_.layout().extents()) return true;
   auto free = extents_.free_extents_beside(room_->plan({extents}, homes(), 0).kept);
-  return place_room_to_clean(owner_.view(), free) != 0;
+  return place_room_to_clean(owner_.view(), free, extents_.roles()) != 0;
 }
 
 bool Budget::has_room_for_log(uint64_t log_bytes, uint64_t percent) {

@@ -7,7 +7,6 @@
 #include "keeper/failover/drafts.h"
 #include "keeper/log_io.h"
 #include "keeper/space/loan.h"
-#include "keeper/space/placement.h"
 
 namespace tessera {
 namespace {
@@ -103,6 +102,12 @@ Extents::Counts Extents::free_extents_beside(const Counts& for_copies) const {
                                       std::max<int64_t>(-over_its_share(member, table, for_copies), 0));
   }
   return free;
+}
+
+const Roles& Extents::roles() const {
+  const View& view = owner_.view();
+  if (!roles_ || roles_->first != view.revision) roles_.emplace(view.revision, Roles(view));
+  return roles_->second;
 }
 
 uint64_t Extents::excess_blocks(uint32_t member) const {

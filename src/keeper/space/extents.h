@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/report.h"
+#include "keeper/space/placement.h"
 #include "keeper/space/segment_table.h"
 
 namespace tessera {
@@ -25,6 +26,8 @@ class Extents {
   // The same, if other room were kept.
   Counts free_extents_beside(const Counts& for_copies) const;
   bool would_crowd(const Counts& for_copies) const;
+  // Of the present view. In a wide group they take milliseconds to work out.
+  const Roles& roles() const;
   // The shards that have extents on the eligible members.
   std::set<ShardId> shards_present() const;
   // How many other shards have a copy there.
@@ -98,6 +101,7 @@ class Extents {
 
   ShardOwner& owner_;
   std::map<uint32_t, Table> tables_;
+  mutable std::optional<std::pair<uint64_t, Roles>> roles_;  // With the revision of their view.
   Counts kept_;
   Time next_look_for_room_;
   std::multimap<uint32_t, uint32_t> spares_;  // By member.

@@ -111,6 +111,7 @@ void Rebuilder::note_losses() {
   });
   has_loss_ = (lacks_blocks || group_of(view).missing > 0) && !TESSERA_MUTANT(moves_beside_a_rebuild);
   rates_ = lacks_blocks ? rebuild_rates(view) : RebuildRates();
+  reserve_.set_rate(rates_.least);
   if (lacks_blocks) {
     lost_since_ = lost_since_.value_or(now);
   } else if (const auto since = std::exchange(lost_since_, std::nullopt)) {
@@ -145,7 +146,7 @@ std::vector<const Rebuilder::Transfer*> Rebuilder::under_way() const {
 Rebuilder::Free Rebuilder::queue_moves() {
   const Geometry& geometry = owner_.geometry();
   Free free = extents_.free_extents();
-  const Roles roles(owner_.view());
+  const Roles& roles = extents_.roles();
   foreigners_ = members_of_other_groups(owner_.view());
   queue_.clear();
   Free leaving;
@@ -272,9 +273,9 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
   // Where a block belongs depends on where the rest of its segment is.
   if (state != nullptr && state->moving) co_return false;
   queue_.pop_back();
-  const auto member = state != nullptr ? better_place(state->segment, block.column, extents_.free_extents(),
-                                                      Roles(owner_.view()))
-                                       : std::nullopt;
+  const auto member =
+      state != nullptr ? better_place(state->segment, block.column, extents_.free_extents(), extents_.roles())
+                       : std::nullopt;
   if (!member) co_return true;
 
   relapses_.watch(*owner_.view().member(*member));
@@ -306,17 +307,36 @@ bool Rebuilder::is_wanted(Transfer& transfer) {
 
 Task<> Rebuilder::make_part(Transfer& transfer, Scratch& scratch) {
   const Time began = owner_.env().now();
-  const auto result = co_await transfer.maker->make_more(owner_.reader(), owner_.spare(), scratch,
-                                                         rates_.least / transfers_.size());
+  const Flow owed = transfer.decodes && !TESSERA_MUTANT(arrears_are_lost) ? reserve_.owed(began) : Flow();
+  const auto result =
+      co_await (owed.bytes != 0 ? catch_up(transfer, owed)
+                                : transfer.maker->make_more(owner_.reader(), owner_.spare(), scratch,
+                                                            rates_.least / transfers_.size()));
   transfer.worked += std::min(owner_.env().now() - began, kLongestPart);
   longest_own_block_ = std::max(longest_own_block_, transfer.worked);
   const uint64_t made = transfer.maker->bytes_made();
+  if (owed.bytes == 0) reserve_.note(owner_.env().now(), made - transfer.next);
   step_bytes_ += made - std::exchange(transfer.next, made);
   transfer.good = result != BlockMaker::Result::kInterrupted;
   if (result != BlockMaker::Result::kDamaged) co_return;
   const uint64_t part_bytes = std::min(kRepairedBytesAtOnce, owner_.geometry().extent_bytes / 2);
   transfer.walk = std::make_unique<SegmentWalk>(owner_, segments_, part_bytes * transfer.source.k);
   transfer.next = 0;
+}
+
+// Its bytes are noted first, so that the other transfer takes only what is left.
+Task<BlockMaker::Result> Rebuilder::catch_up(Transfer& transfer, Flow flow) {
+  TESSERA_PROBE("rebuild catches up");
+  Env& env = owner_.env();
+  flow.bytes =
+      std::min(round_up(flow.bytes, owner_.geometry().cell_bytes), transfer.block.bytes - transfer.next);
+  reserve_.note(env.now(), flow.bytes);
+  const Time end = env.now() + (2 * RebuildReserve::kCatchUp);
+  const auto result = co_await transfer.maker->make_more(env, owner_.reader(), flow, [&] {
+    return env.now() < end && !owner_.disturbed() && !owner_.jobs_are_awaited();
+  });
+  reserve_.take_back(transfer.next + flow.bytes - transfer.maker->bytes_made());
+  co_return result;
 }
 
 // The block is made from records that the walk has repaired. Stripes that are beyond repair stay as they are,

@@ -24,8 +24,10 @@ class Rebuilder {
   uint64_t bytes_to_move() const;
   // When the next step may begin, or Time::max().
   Time due() const;
-  // Copies a few MiB at most. A block may take many steps.
+  // Copies for a fraction of a second. A block may take many steps.
   Task<bool> move_more();
+  // What it has fallen short of its reserve so far is not made up for.
+  void forgive_arrears() { reserve_.forgive(); }
   // The segments in which it has met damage since the last call. It leaves their repair to a scrub.
   std::set<uint32_t> take_suspects() { return std::exchange(suspects_, {}); }
 
@@ -70,6 +72,7 @@ class Rebuilder {
   Task<> work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good);
   Task<bool> begin(std::optional<Transfer>& transfer);
   Task<> make_part(Transfer& transfer, Scratch& scratch);
+  Task<BlockMaker::Result> catch_up(Transfer& transfer, Flow flow);
   Task<> repair_part(Transfer& transfer, Scratch& scratch);
   bool step_goes_on() const;
   bool is_wanted(Transfer& transfer);
@@ -102,6 +105,7 @@ class Rebuilder {
   Time planned_at_;
   uint64_t step_limit_ = 0;  // In bytes.
   RebuildRates rates_;       // As of the last plan, if that has found lost blocks.
+  RebuildReserve reserve_;
   std::optional<Time> lost_since_;
   uint64_t rebuilt_bytes_ = 0;  // Since then.
   uint64_t step_bytes_ = 0;     // Of the step that is under way, or of the last.

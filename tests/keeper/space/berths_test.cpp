@@ -128,7 +128,7 @@ TEST(Berths, AnHeirWithTwoHomesIsNoStandbyAndTakesNoNewData) {
     EXPECT_NE(view.copies[1].member, heir);
     std::map<uint32_t, uint64_t> free;
     for (const Member& member : view.members) free[member.id] = 100;
-    EXPECT_EQ(place_segment(view, 8, free).value().columns.back().member, heir);
+    EXPECT_EQ(place_segment(view, 8, free, Roles(view)).value().columns.back().member, heir);
   }
 }
 

@@ -14,7 +14,7 @@ std::set<uint32_t> servers_of_data(uint64_t free_beside_copies) {
   std::map<uint32_t, uint64_t> free;
   for (uint32_t member = 1; member <= 8; ++member) free[member] = member <= 6 ? 768 : 896;
   free[1] = free[2] = free_beside_copies;
-  const Segment segment = place_segment(view, 6, free).value_or(Segment{});
+  const Segment segment = place_segment(view, 6, free, Roles(view)).value_or(Segment{});
   std::set<uint32_t> servers;
   for (uint32_t column = 0; column < segment.k; ++column) servers.insert(segment.columns[column].member);
   return servers;

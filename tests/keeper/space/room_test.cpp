@@ -38,7 +38,8 @@ struct Filled {
     }
     for (uint64_t columns = 0, turn = 0; columns < quota * geometry.shards; ++turn) {
       const View& of_shard = views[turn % views.size()];
-      const auto segment = place_segment(of_shard, widest_k(of_shard, for_blocks), for_blocks);
+      const auto segment =
+          place_segment(of_shard, widest_k(of_shard, for_blocks), for_blocks, Roles(of_shard));
       if (!segment) throw std::runtime_error("a segment within the quota has no place");
       can_lose = std::min(can_lose, segment_can_lose(view, *segment, up));
       for (const Column& column : segment->columns) take(view, column.member, 1);

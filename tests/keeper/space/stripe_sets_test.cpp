@@ -27,7 +27,7 @@ std::vector<Segment> segments_of(View view, const Free& free) {
   std::vector<Segment> segments;
   for (view.shard = ShardId{}; view.shard < view.spec.shards(); ++view.shard) {
     Free left = free;
-    segments.push_back(place_segment(view, view.geometry().k, left).value());
+    segments.push_back(place_segment(view, view.geometry().k, left, Roles(view)).value());
   }
   return segments;
 }
@@ -143,7 +143,7 @@ TEST(StripeSets, FewShardsStillUseEveryServer) {
     Free free = equally_free(view);
     for (uint32_t turn = 0; turn < 60; ++turn) {
       view.shard = ShardId{turn % shards};
-      ASSERT_TRUE(place_segment(view, 8, free));
+      ASSERT_TRUE(place_segment(view, 8, free, Roles(view)));
     }
     for (const auto& [member, left] : free) EXPECT_LT(left, 1000) << shards;
   }

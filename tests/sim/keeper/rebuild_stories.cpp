@@ -216,6 +216,19 @@ void an_index_is_copied_on_what_the_links_spare(Stage& stage) {
   expect(longest < 40ms, fmt::format("no get waits {} ms", longest / 1ms));
 }
 
+// The shard's blocks wait for it.
+void an_index_is_copied_in_time_over_long_round_trips(Stage& stage) {
+  fill(stage, 1);
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = Tuning{}.silence_ms; });
+  stage.world.run_for(1s);
+  stage.keeper().machine.link_delay = 30ms;
+  stage.home().kill();
+  stage.until_probe("some of the index copied");
+  const Duration began = stage.world.now();
+  stage.until_probe("index copied");
+  expect(stage.world.now() < began + 12s, fmt::format("it takes {} ms", (stage.world.now() - began) / 1ms));
+}
+
 void an_heir_leaves_its_log_to_the_standby(Stage& stage) {
   constexpr uint64_t kKeys = 100;
   constexpr uint64_t kBytesPerMs = 1000;
@@ -261,8 +274,8 @@ void a_rebuild_goes_on_where_nothing_is_spare(Stage& stage) {
 }
 
 // Returns the percentage of a link of that speed which the rebuild has taken from each source.
-int64_t rebuild_on_links_of(Stage& stage, uint32_t mbit, Duration keepers_delay) {
-  fill(stage, 4000);
+int64_t rebuild_on_links_of(Stage& stage, uint32_t mbit, Duration keepers_delay, uint64_t keys = 4000) {
+  fill(stage, keys);
   stage.edit([&](Spec& spec) { spec.tuning.link_mbit = mbit; });
   stage.world.run_for(1s);
   stage.keeper().machine.link_delay = keepers_delay;
@@ -284,6 +297,44 @@ void a_rebuild_keeps_to_its_limit(Stage& stage) {
 void a_rebuild_gets_its_reserve(Stage& stage) {
   const int64_t percent = rebuild_on_links_of(stage, 160, 3ms);
   expect(percent >= 7, fmt::format("it takes about a tenth of the links, not {}%", percent));
+}
+
+// As between machines under load. Each step of the rebuild takes half a second.
+void a_rebuild_gets_its_reserve_over_long_round_trips(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = Tuning{}.silence_ms; });
+  const int64_t percent = rebuild_on_links_of(stage, 56, 60ms, 12'000);
+  expect(percent >= 7 && percent <= 25, fmt::format("it takes about a tenth of the links, not {}%", percent));
+}
+
+// The damage lies behind the first parts of its blocks, which are made before anything is owed.
+void a_rebuild_that_catches_up_meets_damage(Stage& stage) {
+  fill(stage, 4000);
+  stage.edit([](Spec& spec) {
+    spec.tuning.link_mbit = 160;
+    spec.tuning.silence_ms = Tuning{}.silence_ms;
+  });
+  stage.world.run_for(1s);
+  stage.keeper().machine.link_delay = 30ms;
+  const auto bytes_of_block = [&](const Segment& segment, uint32_t column) {
+    return stage.image().column(segment, column).first(segment.stripes * stage.view().geometry().cell_bytes);
+  };
+  ServerProcess& victim = *stage.image().server(segments_of(stage).front().columns[1].member);
+  std::map<uint32_t, std::string> lost;  // By segment.
+  for (const Segment& segment : segments_of(stage)) {
+    if (stage.image().server(segment.columns[1].member) != &victim) continue;
+    lost[segment.id] = bytes_in(bytes_of_block(segment, 1));
+    bytes_of_block(segment, 0)[lost[segment.id].size() * 3 / 4] ^= 1;
+  }
+  stage.must_reach("rebuild catches up");
+  victim.kill();
+  until_rebuilt(stage, 60s);
+  for (const Segment& segment : segments_of(stage)) {
+    expect(!lost.contains(segment.id) || bytes_in(bytes_of_block(segment, 1)).starts_with(lost[segment.id]),
+           "a new block is as the lost one was");
+  }
+  stage.keeper().machine.link_delay = 0ms;
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await("the scrub has ended", [&] { return stage.view().scrubs_done > 0; });
 }
 
 void what_is_read_most_is_rebuilt_first(Stage& stage) {
@@ -577,9 +628,15 @@ std::vector<Story> rebuild_stories() {
   longest_log.region_bytes = 64 * kMiB;
   Stage::Cast long_index = large(512 * kKiB);
   long_index.slots = 65'536;
+  Stage::Cast longer_index = long_index;
+  longer_index.slots = 524'288;
+  longer_index.region_bytes = 64 * kMiB;
   Stage::Cast two_parities = kSmall;
   two_parities.m = 2;
   two_parities.servers = 5;
+  Stage::Cast large_with_two_parities = large(512 * kKiB);
+  large_with_two_parities.m = 2;
+  large_with_two_parities.servers = 6;
   return {
       {"EachShardOfAWideGroupKeepsToItsServers",
        each_shard_keeps_to_its_servers,
@@ -610,6 +667,10 @@ std::vector<Story> rebuild_stories() {
        an_index_is_copied_on_what_the_links_spare,
        long_index,
        {"index_copy_fills_the_links"}},
+      {"AnIndexIsCopiedInTimeOverLongRoundTrips",
+       an_index_is_copied_in_time_over_long_round_trips,
+       longer_index,
+       {"index_copy_loses_time"}},
       {"AnHeirLeavesItsLogToTheStandby",
        an_heir_leaves_its_log_to_the_standby,
        {.slots = 512,
@@ -621,6 +682,14 @@ std::vector<Story> rebuild_stories() {
       {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
       {"ARebuildKeepsToItsLimit", a_rebuild_keeps_to_its_limit, large(64 * kKiB), {}},
       {"ARebuildGetsItsReserve", a_rebuild_gets_its_reserve, large(512 * kKiB), {"rebuild_has_no_reserve"}},
+      {"ARebuildGetsItsReserveOverLongRoundTrips",
+       a_rebuild_gets_its_reserve_over_long_round_trips,
+       large(kMiB),
+       {"arrears_are_lost"}},
+      {"ARebuildThatCatchesUpMeetsDamage",
+       a_rebuild_that_catches_up_meets_damage,
+       large_with_two_parities,
+       {"flow_unchecked"}},
       {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
       {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
       {"AHelperGoesOnAtAnotherServer",

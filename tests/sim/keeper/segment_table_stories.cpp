@@ -35,7 +35,7 @@ class StandIn final : KeeperHost {
   Task<> pad_table(size_t spare_entries) {
     while (segments.all().size() + spare_entries < owner.geometry().max_segments) {
       auto free = extents.free_extents();
-      Segment segment = place_segment(owner.view(), owner.geometry().k, free).value();
+      Segment segment = place_segment(owner.view(), owner.geometry().k, free, Roles(owner.view())).value();
       for (Column& column : segment.columns) expect(co_await extents.take_block(column), "a block is free");
       padding.push_back(segments.add(segment)->segment.id);
       expect(co_await segments.save(padding.back()), "a segment is entered");
