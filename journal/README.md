@@ -166,6 +166,8 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Several keys in the gateway](gateway-several-keys.md)
 - [Runs of pipelined commands](gateway-runs.md)
 - [One thread owns a contended key](gateway-owners.md)
+- [Users and TLS in the gateway](gateway-users-and-tls.md)
+- [Stock tools on the gateway](gateway-stock-tools.md)
 - [Collections, and format 5](collections.md)
 - [The gateway's password, and its flushes](gateway-password-and-flush.md)
 - [Restarting a gateway under load](gateway-restart.md)

@@ -58,5 +58,5 @@ The tests are in `tests/gateway/runs_test.cpp`, and the stories in `tests/sim/tr
 | No keeper, or no etcd | It gives up in 50 ms, and then holds only its first key. `AKeyThatDoesNotAnswerHoldsUpOnlyTheCommandsBehindIt`. A commit that is in doubt holds all its keys, as a lone write holds one. |
 | Older programs | It stores nothing that their own transactions do not. |
 | A slow poller, and the bindings | Only the gateway can ask for a brief transaction. |
-| A user with limited rights | There is one user. |
+| A user with limited rights | A command that `Rights::refusal` forbids ends the run. `WithUsers.APipelineTakesNoForbiddenCommandAlong`. |
 | Ten times the usual size | It takes 128 keys and 256 commands. `OneEndsAtATransactionsLimit`. |

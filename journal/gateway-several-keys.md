@@ -38,7 +38,7 @@ A batch with several keys is one transaction of the library. The commands are un
 | No keeper, or no etcd | The library waits or refuses. A command that is stuck on one key gives way on the others. `UnseenClose.AnExecThatIsStuckOnAKeyThatItReadsGivesWay`. |
 | Older programs | It stores nothing that their own transactions do not. |
 | A slow poller, and the bindings | They do not apply, since the gateway polls on each turn of its loop. |
-| A user with limited rights | There is one user. A script can reach only its `KEYS`, so a footprint names every key. `Scripts.AKeyThatIsNotInKeysIsRefusedAndNothingIsApplied`. |
+| A user with limited rights | `Rights::refusal`, before a command is queued. A script can reach only its `KEYS`, so a footprint names every key. `Scripts.AKeyThatIsNotInKeysIsRefusedAndNothingIsApplied`. |
 | Ten times the usual size | It takes 128 keys, and a write 8 MiB. `AtOneInstant.NoAtomicWriteHasMoreThanEightMebibytes`. |
 
 ## What an independent test found

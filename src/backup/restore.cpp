@@ -9,6 +9,7 @@
 #include "backup/session.h"
 #include "backup/window.h"
 #include "client/request.h"
+#include "net/limits.h"
 
 namespace tessera::backup {
 namespace {
@@ -208,7 +209,7 @@ class Loader {
 
 }  // namespace
 
-unsigned usual_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U); }
+unsigned usual_threads() { return std::clamp(net::usable_cores() / 2, 1U, 8U); }
 
 uint64_t verify(Reader& file, unsigned threads) {
   file.rewind();

@@ -8,6 +8,7 @@
 #include "cli/archive_notes.h"
 #include "cli/restore_steps.h"
 #include "cli/status_text.h"
+#include "net/limits.h"
 #include "net/stop_signals.h"
 
 namespace tessera::cli {
@@ -186,7 +187,7 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
 
 void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
                      std::vector<archiver::NamedDisk> disks) {
-  const unsigned threads = std::max(std::thread::hardware_concurrency() / 2, 1U);
+  const unsigned threads = std::max(net::usable_cores() / 2, 1U);
   // It may be a spare, which the cluster has never listed.
   if (read_line(disk_, cluster_id) || has_drawn_lines(disk_, cluster_id))
     disks.insert(disks.begin(), {"this archiver", &disk_});

@@ -18,3 +18,20 @@
 #pragma pop_macro("TOML_UNREACHABLE")
 
 #include <toml++/toml.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <stdexcept>
+
+namespace tessera {
+
+// Throws if the file cannot be read, or is larger than 256 KiB.
+std::string read_settings_file(const std::filesystem::path& path);
+
+inline toml::table parse_toml(std::string_view text) {
+  // toml++ recurses once for each part of a dotted key. No real file comes near this many dots.
+  if (std::ranges::count(text, '.') > 8192) throw std::runtime_error("it has more than 8192 dots");
+  return toml::parse(text);
+}
+
+}  // namespace tessera

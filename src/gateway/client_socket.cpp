@@ -19,12 +19,24 @@ tcp_info info_of(int socket) {
 
 }  // namespace
 
+ClientSocket::ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls,
+                           StreamEvents& events)
+    : fd_(socket.get()) {
+  if (tls == nullptr) {
+    stream_ = loop.adopt(std::move(socket), events);
+    return;
+  }
+  std::unique_ptr<TlsStream> encrypted = tls->adopt(loop, std::move(socket), events);
+  tls_ = encrypted.get();
+  stream_ = std::move(encrypted);
+}
+
 Transfer ClientSocket::send(Output& out, bool withheld) {
   release();
   if (withholds()) return {};
-  if (withheld) withheld_ = out.take_last_byte();
+  if (withheld && (tls_ == nullptr || !tls_->is_in_mid_record())) withheld_ = out.take_last_byte();
   Transfer sent = out.send_to(*stream_);
-  sent_bytes_ += sent.bytes;
+  count_sent(sent);
   if (withheld_ && !out.empty()) {
     out.append(Bytes(&*withheld_, 1));
     withheld_.reset();
@@ -37,8 +49,9 @@ void ClientSocket::release() {
   if (!withheld_) return;
   const Bytes last(&*withheld_, 1);
   const Transfer sent = stream_->send(std::span(&last, 1));
+  count_sent(sent);
   if (sent.bytes == 0 && sent.error == StreamError::kNone) return;
-  ++sent_bytes_;
+  sent_bytes_ += 1 - sent.bytes;  // It has counted as sent, and still does if the socket is broken.
   withheld_.reset();
 }
 
@@ -91,7 +104,8 @@ uint64_t ClientSocket::sent_and_not_in(unsigned long queue) const {
 
 std::optional<uint64_t> ClientSocket::locally_read_bytes() const {
   const std::optional<uint64_t> read = find_peer(fd_).value_or(Peer{}).read_bytes;
-  return read ? std::optional(std::min(*read, sent_bytes_)) : std::nullopt;
+  if (!read) return std::nullopt;
+  return std::min(*read - std::min(*read, tls_ != nullptr ? tls_->handshake_bytes() : 0), sent_bytes_);
 }
 
 uint64_t ClientSocket::read_bytes() const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "gateway/resp/output.h"
+#include "gateway/tls.h"
 #include "net/loop.h"
 
 namespace tessera::gateway {
@@ -24,8 +25,8 @@ class ClientSocket {
     Duration since_closed{0};  // It is too short if a reply has been acknowledged since.
   };
 
-  ClientSocket(net::Loop& loop, net::Descriptor socket, StreamEvents& events)
-      : fd_(socket.get()), stream_(loop.adopt(std::move(socket), events)) {}
+  // With `tls`, every count of bytes but a Transfer's is of encrypted ones, from the first reply on.
+  ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls, StreamEvents& events);
 
   Transfer receive(MutableBytes into) { return stream_->receive(into); }
   // If `withheld`, the last byte counts as sent, but leaves only with the next send() or release().
@@ -52,11 +53,15 @@ class ClientSocket {
   uint64_t read_bytes() const;
 
  private:
+  void count_sent(Transfer sent) {
+    sent_bytes_ = tls_ != nullptr ? tls_->record_bytes() : sent_bytes_ + sent.bytes;
+  }
   bool has_delivered_end() const;
   uint64_t sent_and_not_in(unsigned long queue) const;
 
   const int fd_;
   std::unique_ptr<Stream> stream_;
+  const TlsStream* tls_ = nullptr;  // The same stream, if it is encrypted.
   uint64_t sent_bytes_ = 0;
   bool ended_ = false;
   std::optional<char> withheld_;

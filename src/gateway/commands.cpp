@@ -13,6 +13,7 @@
 #include "gateway/server.h"
 #include "metrics/endpoint.h"
 #include "net/address.h"
+#include "net/limits.h"
 #include "net/service.h"
 #include "net/stop_signals.h"
 
@@ -21,14 +22,20 @@ namespace {
 
 // A thread needs this much of --buffer-memory, for its client and for one command on the largest value.
 constexpr uint64_t kBytesOfAThread = 64 * kMiB;
+constexpr uint64_t kLeastBufferBytes = 16 * kMiB;
 constexpr Duration kTurnToOpen = 100ms;
 
 struct Flags {
   Settings settings;
   std::string bind = "127.0.0.1";
   uint16_t port = 6379;
-  unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  unsigned threads = std::clamp(net::usable_cores() / 2, 1U, 8U);
   std::string password_file;
+  // Users limit what a password can do, and TLS hides it. They are off because they need the operator's own
+  // files. Set them for a gateway that other machines reach. See journal/gateway-users-and-tls.md.
+  std::string users_file;
+  std::optional<std::string> tls_cert_file;
+  std::string tls_key_file;
   // Saves a developer the password. It is off because a proxy of the same user then lets strangers in. Turn
   // it on where none runs. See journal/gateway-password-and-flush.md.
   bool no_password = false;
@@ -51,16 +58,21 @@ Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
   settings.address = net::Address{flags.bind, flags.port}.text();
   if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
-  if (!is_loopback(flags.bind) && settings.password.empty()) {
+  if (!flags.users_file.empty()) settings.users = read_users(flags.users_file);
+  if (!settings.password.empty() && settings.users.contains("default"))
+    throw std::runtime_error("both --password-file and --users-file give the password of the user 'default'");
+  if (flags.tls_cert_file)
+    settings.tls = std::make_shared<TlsIdentity>(*flags.tls_cert_file, flags.tls_key_file);
+  if (!is_loopback(flags.bind) && !settings.needs_login()) {
     throw std::runtime_error("listening on " + flags.bind +
                              " needs --password-file, because it is not loopback");
   }
-  if (settings.password.empty() && !flags.no_password) {
+  if (!settings.needs_login() && !flags.no_password) {
     throw std::runtime_error(
         "a gateway needs --password-file, or else --no-password, with which it serves every program of this "
         "user, and so whoever reaches a proxy among them");
   }
-  if (settings.password.empty() && !can_find_peers()) {
+  if (!settings.needs_login() && !can_find_peers()) {
     throw std::runtime_error(
         "the gateway needs --password-file here, because this kernel or sandbox has no sock_diag to tell "
         "which user has connected");
@@ -135,17 +147,27 @@ void serve(const Flags& flags) {
 
 }  // namespace
 
-void add_commands(CLI::App& app) {
+void add_commands(CLI::App& app, TakeCensus take_census) {
   const auto flags = std::make_shared<Flags>();
+  flags->settings.take_census = std::move(take_census);
+  // The rest of a container's memory is for the connections and the kernel's buffers.
+  flags->settings.buffer_bytes = std::clamp(net::usable_memory_bytes() / 2, kLeastBufferBytes, kGiB);
   CLI::App& command = *app.add_subcommand("gateway", "Serve the Redis protocol, in the foreground");
   cli::add_config_option(command);
   command.option_defaults()->always_capture_default();
   command.add_option("--port", flags->port, "0 picks a free one");
   command.add_option("--bind", flags->bind, "The address to listen on. Any but loopback needs a password");
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
+  command.add_option("--users-file", flags->users_file,
+                     "A TOML file of users, each a table with password, and perhaps read_only and prefix");
+  CLI::Option* certificate = command.add_option_function<std::string>(
+      "--tls-cert-file", [flags](const std::string& path) { flags->tls_cert_file = path; },
+      "Speak only TLS, with this PEM certificate and its chain");
+  certificate->needs(
+      command.add_option("--tls-key-file", flags->tls_key_file, "Its key")->needs(certificate));
   command
       .add_flag("--no-password", flags->no_password, "Serve this user's programs on loopback, proxies too")
-      ->excludes("--password-file");
+      ->excludes("--password-file", "--users-file");
   command.add_flag("--allow-flush", flags->settings.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete every key of the cluster");
   command.add_option("--metrics", flags->metrics, "HOST:PORT on which to serve /metrics and /health");
@@ -158,8 +180,8 @@ void add_commands(CLI::App& app) {
   command
       .add_option("--buffer-memory", flags->settings.buffer_bytes, "The most memory that the gateway takes")
       ->transform(CLI::AsSizeValue(false))
-      ->check(CLI::Range(16 * kMiB, kGiB * kKiB).description("at least 16MiB"))
-      ->default_str("1GiB");
+      ->check(CLI::Range(kLeastBufferBytes, kGiB * kKiB).description("at least 16MiB"))
+      ->default_str(std::to_string(flags->settings.buffer_bytes / kMiB) + "MiB");
   command.add_flag("--unordered", flags->settings.unordered,
                    "Let pipelined commands on different keys take effect in any order, which is faster");
   command.callback([flags] {

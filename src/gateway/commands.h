@@ -3,8 +3,10 @@
 
 #include <CLI/App.hpp>
 
+#include "gateway/census.h"
+
 namespace tessera::gateway {
 
-void add_commands(CLI::App& app);
+void add_commands(CLI::App& app, TakeCensus take_census);
 
 }  // namespace tessera::gateway

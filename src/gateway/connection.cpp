@@ -77,7 +77,8 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       slow_(loop, [this] { doubt_slow_writes(); }),
       window_(session_, wake_),
       read_bytes_(kLeastReadBytes),
-      socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)),
+      socket_(std::in_place, loop, std::move(socket), shared.settings.tls.get(),
+              static_cast<StreamEvents&>(*this)),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
 
 // Writes may be waiting for a close that it has not read.
@@ -429,6 +430,7 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (window_.in_mid_command()) return window_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", envelope);
+  if (const char* refusal = session_.rights.refusal(command, envelope)) return refuse(refusal, envelope);
   if (const auto refusal = session_.only_listens() ? refusal_while_subscribed(command) : std::nullopt)
     return refuse(*refusal, envelope);
   if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_keys())) {
@@ -502,7 +504,7 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
 bool Connection::start_publish(const Command& command, const Envelope& envelope) {
   if (!window_.empty() || !session_.outbox.has_room()) return false;
   try {
-    session_.outbox.add(post_of(command, envelope.words.from(1)));
+    session_.outbox.add(post_of(command, envelope.words.from(1), session_.rights));
     return true;
   } catch (const Refusal& refusal) {
     return refuse(refusal.what(), envelope);

@@ -37,7 +37,9 @@ bool is_own_user(const net::Descriptor& socket) {
 }  // namespace
 
 Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients, net::Descriptor listening)
-    : shared_{std::move(settings)} {
+    : shared_{std::move(settings)}, census_(loop, shared_.settings.take_census) {
+  shared_.started_at = loop.now();
+  shared_.census = &census_;
   for (Client& client : clients) workers_.emplace_back(shared_, std::move(client));
   const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
   for (Worker& worker : workers_) worker.await_store(deadline);
@@ -58,7 +60,7 @@ void Server::accept(net::Descriptor socket) {
   Bytes refusal;
   if (shared_.connections >= shared_.settings.max_connections) {
     refusal = "-ERR max number of clients reached\r\n";
-  } else if (shared_.settings.password.empty() && !is_own_user(socket)) {
+  } else if (!shared_.settings.needs_login() && !is_own_user(socket)) {
     refusal = "-DENIED without --password-file, the gateway serves only its own user\r\n";
   }
   if (!refusal.empty()) {

@@ -26,6 +26,7 @@ class Server {
   void accept(net::Descriptor socket);
 
   Shared shared_;
+  LatestCensus census_;
   std::list<Worker> workers_;
   std::unique_ptr<net::Listener> listener_;
 };

@@ -40,7 +40,8 @@ struct Session {
   const uint64_t id;
   Rivalry rivalry{shared, id};
   Protocol protocol = Protocol::kResp2;
-  bool authenticated = shared.settings.password.empty();
+  bool authenticated = !shared.settings.needs_login();
+  Rights rights;
   std::string name;
   Multi multi;
   std::optional<int64_t> batch_time_ms;  // Of the batch whose commands are running.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/census.h"
 #include "gateway/execute/close_watch.h"
 #include "gateway/execute/recent_writers.h"
 #include "gateway/execute/run_policy.h"
@@ -13,6 +14,8 @@
 #include "gateway/memory.h"
 #include "gateway/pubsub/audience.h"
 #include "gateway/script/cache.h"
+#include "gateway/tls.h"
+#include "gateway/users.h"
 #include "verbs/env.h"
 
 namespace tessera::gateway {
@@ -21,7 +24,9 @@ class Courier;
 
 struct Settings {
   std::string address;
-  std::string password;  // Empty for none.
+  std::string password;  // Of the user "default", who may do everything. Empty for none.
+  Users users;
+  std::shared_ptr<const TlsIdentity> tls;  // Null for none.
   uint64_t max_connections = 10'000;
   uint64_t buffer_bytes = kGiB;
   uint32_t timeout_ms = 2000;
@@ -37,7 +42,9 @@ struct Settings {
 
   // Writers of a key count as rivals if they come within this time, or within that of a usual write.
   Duration least_rivalry = 1ms;
+  TakeCensus take_census;
 
+  bool needs_login() const { return !password.empty() || !users.empty(); }
   // The parts of `buffer_bytes`. The rest is for the program itself, for the clients' connections to the
   // servers, and for what the allocator keeps.
   uint64_t budget_bytes() const { return buffer_bytes / 2; }
@@ -48,6 +55,8 @@ struct Settings {
 struct Shared {
   const Settings settings;
   uint16_t port = 0;
+  Time started_at;
+  LatestCensus* census = nullptr;
   GuardMemory guards{settings.buffer_bytes};
   ScriptCache scripts;
   UnsettledKeys unsettled;

@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <fstream>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -39,29 +38,6 @@ void prepare_region(MutableBytes region, uint32_t prefault_threads) {
       for (uint64_t at = from; at < to; at += kPageBytes) static_cast<volatile char&>(region[at]) = 0;
     });
   }
-}
-
-std::optional<uint64_t> cgroup_memory_limit(const std::filesystem::path& root) {
-  std::optional<uint64_t> lowest;
-  std::ifstream groups(root / "proc/self/cgroup");
-  // Each line is "number:controllers:path". Cgroups 2 have one line, with no controllers.
-  for (std::string number, controllers, name; std::getline(groups, number, ':') &&
-                                              std::getline(groups, controllers, ':') &&
-                                              std::getline(groups, name);) {
-    if (!controllers.empty() && controllers != "memory") continue;
-    const std::filesystem::path mount = root / "sys/fs/cgroup" / controllers;
-    // A container may see only the end of its path, mounted as the top. The walk reaches that too.
-    for (std::filesystem::path group = name;; group = group.parent_path()) {
-      // Above memory.high the kernel stalls a process until pages are freed, and a server frees none.
-      for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
-        uint64_t limit = 0;
-        if (std::ifstream(mount / group.relative_path() / file) >> limit)
-          lowest = std::min(limit, lowest.value_or(limit));
-      }
-      if (!group.has_relative_path()) break;
-    }
-  }
-  return lowest;
 }
 
 }  // namespace tessera::memd

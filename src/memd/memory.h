@@ -1,8 +1,5 @@
-// The memory of the process: mapping it, taking it ahead of time, and how much of it may be had.
+// The memory of the process: mapping it, and taking it ahead of time.
 #pragma once
-
-#include <filesystem>
-#include <optional>
 
 #include "base/bytes.h"
 
@@ -26,10 +23,6 @@ class Mapping {
 
 // Readies a mapping to be a server's region. With `prefault_threads` above zero, it takes every page now.
 void prepare_region(MutableBytes region, uint32_t prefault_threads);
-
-// The lowest limit on memory of this process's cgroup and of those above it, under cgroups 1 or 2.
-// `root` stands for "/".
-std::optional<uint64_t> cgroup_memory_limit(const std::filesystem::path& root = "/");
 
 // What a server needs beside its region: its program, page tables, buffers and sockets. With 1,800 encrypted
 // clients the process has 31 MiB, and a cgroup also counts its code and what the kernel keeps for its

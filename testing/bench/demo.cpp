@@ -1,40 +1,15 @@
 #include "bench/demo.h"
 
 #include <fmt/format.h>
-#include <sched.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "bench/failover.h"
-#include "net/descriptor.h"
+#include "net/limits.h"
 
 namespace tessera::bench {
-namespace {
-
-// A container may be allowed less than its machine has. Without a limit these files say "max".
-uint32_t usable_cores() {
-  cpu_set_t set;
-  net::or_throw(sched_getaffinity(0, sizeof set, &set), "sched_getaffinity");
-  auto cores = static_cast<uint64_t>(CPU_COUNT(&set));
-  uint64_t quota = 0;
-  uint64_t period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period)
-    cores = std::min(cores, divide_up(quota, period));
-  return static_cast<uint32_t>(cores);
-}
-
-uint64_t usable_memory_bytes() {
-  const auto installed = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  uint64_t limit = 0;
-  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(installed, limit) : installed;
-}
-
-}  // namespace
 
 void demo(double seconds) {
-  const uint32_t cores = usable_cores();
-  const uint64_t memory_bytes = usable_memory_bytes();
+  const uint32_t cores = net::usable_cores();
+  const uint64_t memory_bytes = net::usable_memory_bytes();
   Failover failover{.job = {.warmup_seconds = 2, .seconds = seconds / 2}, .narrate = true};
   Job& job = failover.job;
   const uint32_t clients = std::min(job.clients, 3 * cores);

@@ -28,6 +28,25 @@ TEST_F(CachedScripts, OneThatIsLoadedAgainIsNotTheNextToGo) {
   }
 }
 
+TEST_F(CachedScripts, OneOffsPushOutNoneThatIsLoadedOrCalledByItsDigest) {
+  redis.call({"SCRIPT", "LOAD", "return 1"});
+  for (const char* line :
+       {"MULTI", "SCRIPT LOAD 'return 2'", "EXEC", "EVAL 'return 3' 0", "EVAL 'return 4' 0"})
+    redis(line);
+  redis("EVALSHA " + sha1_of("return 3") + " 0");
+  for (int i = 0; i < 17; ++i) redis.call({"EVAL", "--" + std::string(kMiB + i, 'x'), "0"});
+  for (const int sum : {1, 2, 3})
+    EXPECT_EQ(redis("EVALSHA " + sha1_of("return " + std::to_string(sum)) + " 0"), integer(sum));
+  EXPECT_THAT(redis("EVALSHA " + sha1_of("return 4") + " 0"), is_error("NOSCRIPT"));
+}
+
+TEST_F(CachedScripts, LoadedOnesLeaveRoomForTheLatestOneOff) {
+  for (int i = 0; i < 17; ++i) redis.call({"SCRIPT", "LOAD", "--" + std::string(kMiB + i, 'x')});
+  const std::string source = "return 5 --" + std::string(3 * kMiB, 'x');
+  redis.call({"EVAL", source, "0"});
+  EXPECT_EQ(redis("EVALSHA " + sha1_of(source) + " 0"), integer(5));
+}
+
 TEST_F(CachedScripts, OneThatIsMissingEndsItsWholeTransaction) {
   redis("SET coins 10");
   const auto buy = [&] {

@@ -1,1 +1,1 @@
-tessera_tests(net tessera_net PROCESSORS 2)
+tessera_tests(net tessera_net tessera_support PROCESSORS 2)

@@ -1,20 +1,17 @@
 // The commands about the connection and the gateway, most of which clients send when they connect.
-#include <fmt/format.h>
 #include <sodium.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
 #include "gateway/command/command.h"
+#include "gateway/command/info.h"
 #include "gateway/session.h"
 #include "words/text.h"
 
 namespace tessera::gateway {
 namespace {
 
-// Clients choose commands by this number. Valkey reports the same one.
-constexpr Bytes kRedisVersion = "7.2.4";
 constexpr size_t kMaxNameBytes = 256;
 
 // Compares digests, so that the time taken tells neither the password's bytes nor its length.
@@ -27,18 +24,23 @@ bool same_secret(Bytes offered, Bytes expected) {
   return crypto_verify_32(digest(offered).data(), digest(expected).data()) == 0;
 }
 
-void log_in(Session& session, Bytes user, Bytes password) {
-  const std::string& expected = session.shared.settings.password;
-  if (user != "default" || (!expected.empty() && !same_secret(password, expected))) {
+void log_in(Session& session, Bytes name, Bytes password) {
+  const Settings& settings = session.shared.settings;
+  const auto listed = settings.users.find(name);
+  const User user =
+      listed != settings.users.end() ? listed->second : User{name == "default" ? settings.password : ""};
+  const bool is_right = same_secret(password, user.password) && !user.password.empty();
+  if (settings.needs_login() ? !is_right : name != "default") {
     ++session.shared.wrong_passwords;
     throw Refusal("WRONGPASS invalid username-password pair or user is disabled.");
   }
   session.authenticated = true;
+  session.rights = user.rights;
 }
 
 void auth(Args args, Session& session, Reply& reply) {
   if (args.size() > 2) throw Refusal(kSyntaxError);
-  if (args.size() == 1 && session.shared.settings.password.empty()) {
+  if (args.size() == 1 && !session.shared.settings.needs_login()) {
     // Clients match this text, to carry on without the password.
     throw Refusal(
         "ERR AUTH <password> called without any password configured for the default user. "
@@ -110,7 +112,7 @@ void quit(Args /*args*/, Session& session, Reply& reply) {
 
 void reset(Args /*args*/, Session& session, Reply& reply) {
   session.protocol = Protocol::kResp2;
-  session.authenticated = session.shared.settings.password.empty();
+  session.authenticated = !session.shared.settings.needs_login();
   session.name.clear();
   session.other_database = session.never_resends = false;
   session.multi.clear();
@@ -215,43 +217,14 @@ void function(Args args, Session& /*session*/, Reply& reply) {
   reply.ok();
 }
 
+// These matter only to a replica in Redis Cluster. `valkey-cli --bigkeys` stops without the first.
+void choose_replicas(Args /*args*/, Session& /*session*/, Reply& reply) { reply.ok(); }
+
 void time(Args /*args*/, Session& session, Reply& reply) {
   const std::chrono::milliseconds now(session.now_ms());
   reply.array(2);
   reply.bulk(std::to_string(now / 1s));
   reply.bulk(std::to_string(now % 1s / 1us));
-}
-
-bool asks_for(Args sections, std::string title) {
-  title[0] = to_lower(title[0]);
-  for (size_t i = 0; i < sections.size(); ++i) {
-    for (const Bytes name : {Bytes(title), Bytes("default"), Bytes("all"), Bytes("everything")}) {
-      if (is(sections[i], name)) return true;
-    }
-  }
-  return sections.empty();
-}
-
-void info(Args args, Session& session, Reply& reply) {
-  const Shared& shared = session.shared;
-  std::string text;
-  const auto section = [&](const std::string& title, const std::vector<std::string>& lines) {
-    if (!asks_for(args, title)) return;
-    text += fmt::format("{}# {}\r\n{}\r\n", text.empty() ? "" : "\r\n", title, fmt::join(lines, "\r\n"));
-  };
-  const auto line = [](Bytes name, const auto& value) { return fmt::format("{}:{}", name, value); };
-  section("Server", {line("redis_version", kRedisVersion), "server_name:tessera",
-                     line("tessera_version", TESSERA_VERSION), "redis_mode:standalone",
-                     line("process_id", ::getpid()), line("tcp_port", shared.port)});
-  section("Clients", {line("connected_clients", shared.connections.load()),
-                      line("blocked_clients", shared.blocked.load())});
-  section("Persistence", {"loading:0"});
-  section("Stats", {line("total_connections_received", shared.accepted.load()),
-                    line("total_commands_processed", shared.commands.load()),
-                    line("rejected_connections", shared.rejected.load())});
-  section("Replication", {"role:master", "connected_slaves:0"});
-  section("Cluster", {"cluster_enabled:0"});
-  reply.bulk(text);
 }
 
 constexpr auto kCommands = std::to_array<Command>({
@@ -267,6 +240,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {.name = "command", .arity = -1, .run = command},
     {.name = "config", .arity = -2, .run = config},
     {.name = "function", .arity = -2, .run = function},
+    {.name = "readonly", .arity = 1, .run = choose_replicas},
+    {.name = "readwrite", .arity = 1, .run = choose_replicas},
     {.name = "info", .arity = -1, .run = info},
 });
 

@@ -76,7 +76,7 @@ class Matches {
   size_t count_ = 0;
 };
 
-// Pages through every key with a prefix.
+// Pages through the user's keys, leaving out some that lack a prefix.
 class Walk {
  public:
   // One that only reads ends early when the connection does. Each retry of a client that times out would
@@ -84,7 +84,7 @@ class Walk {
   enum class Use : uint8_t { kReads, kWrites };
 
   Walk(Session& session, Bytes prefix, Use use = Use::kReads)
-      : session_(session), prefix_(prefix), use_(use) {}
+      : session_(session), prefix_(session.rights.narrow(prefix)), use_(use) {}
 
   // False at the end, or when there is an error().
   Task<bool> next() {
@@ -118,10 +118,10 @@ struct ScanOptions {
 
 Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
   // Types lie behind the values.
-  const tessera_result page =
-      co_await session.channel.ask(allow_hidden(Request::scan(glob_prefix(options.pattern), options.cursor)
-                                                    .count(options.count)
-                                                    .with_values(options.type.has_value())));
+  const tessera_result page = co_await session.channel.ask(
+      allow_hidden(Request::scan(session.rights.narrow(glob_prefix(options.pattern)), options.cursor)
+                       .count(options.count)
+                       .with_values(options.type.has_value())));
   if (failed(page.status)) {
     reply.error(error_for(page));
     co_return;

@@ -13,16 +13,16 @@ std::string sha1_argument(Bytes word) {
   return sha1;
 }
 
-std::string load(Bytes source, Session& session) {
+std::string load(Bytes source, Session& session, bool keeps) {
   std::string sha1 = sha1_of(source);
   session.interpreter.compile(sha1, source);
-  session.scripts.add(sha1, source);
+  session.scripts.add(sha1, source, keeps);
   return sha1;
 }
 
 template <bool BySha1, bool ReadOnly>
 void eval(Args args, Cells& cells, Session& session, Reply& reply) {
-  const std::string sha1 = BySha1 ? sha1_argument(args[0]) : load(args[0], session);
+  const std::string sha1 = BySha1 ? sha1_argument(args[0]) : load(args[0], session, false);
   const auto cached = BySha1 ? session.scripts.find(sha1) : nullptr;
   // Anybody's scripts can push one out of the cache, so the rest of a transaction must not do without it.
   if (BySha1 && !cached && session.scripts.in_exec())
@@ -41,7 +41,7 @@ void eval(Args args, Cells& cells, Session& session, Reply& reply) {
 
 void script(Args args, Session& session, Reply& reply) {
   if (is(args[0], "load") && args.size() == 2) {
-    reply.bulk(load(args[1], session));
+    reply.bulk(load(args[1], session, true));
   } else if (is(args[0], "show") && args.size() == 2) {
     const auto source = session.scripts.find(sha1_argument(args[1]));
     if (!source) throw Refusal("NOSCRIPT No matching script.");

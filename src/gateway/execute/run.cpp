@@ -74,7 +74,7 @@ void Run::gather(Bytes input) {
     if (step.kind != Parser::Kind::kCommand || step.bytes > kSmall.command_bytes) return;
     const Envelope envelope(parser.args(input.substr(at)));
     const Command* command = command_for_run(envelope);
-    if (command == nullptr) return;
+    if (command == nullptr || session_.rights.refusal(*command, envelope) != nullptr) return;
     const Args args = envelope.words.from(1);
     const KeyList keys = command->keys_in(args);
     for (size_t i = 0; i < keys.size(); ++i) {

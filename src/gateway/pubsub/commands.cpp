@@ -17,8 +17,14 @@ void check_names(Args names) {
   }
 }
 
-Post checked_post(uint32_t kind, Args args) {
+void check_rights(Args names, bool are_patterns, const Rights& rights) {
+  for (size_t i = 0; i < names.size(); ++i)
+    rights.check_channel(are_patterns ? glob_prefix(names[i]) : names[i], false);
+}
+
+Post checked_post(uint32_t kind, Args args, const Rights& rights) {
   check_names(args.from(0, 1));
+  rights.check_channel(args[0], true);
   if (args[1].size() > TESSERA_MAX_MESSAGE_BYTES) throw Lack("ERR a message may have at most 4000000 bytes");
   return {kind, std::string(args[0]), std::string(args[1])};
 }
@@ -26,13 +32,14 @@ Post checked_post(uint32_t kind, Args args) {
 // Inside a batch.
 template <uint32_t Kind>
 void publish(Args args, Session& session, Reply& reply) {
-  session.batch_posts->add(checked_post(Kind, args), session.memory);
+  session.batch_posts->add(checked_post(Kind, args, session.rights), session.memory);
   reply.integer(session.shared.audience.of(Kind, args[0]));
 }
 
 template <uint32_t Kind>
 Task<> subscribe(Args args, Session& session, Reply& /*reply*/) {
   check_names(args);
+  check_rights(args, Kind == TESSERA_PATTERN, session.rights);
   return session.subscriptions.subscribe(Kind, OwnedArgs(args));
 }
 
@@ -83,8 +90,11 @@ Task<> count_each(uint32_t kind, OwnedArgs owned, Session& session, Reply& reply
 Task<> pubsub(Args args, Session& session, Reply& reply) {
   const Args names = args.from(1);
   check_names(names);
+  const bool lists = is(args[0], "channels") || is(args[0], "shardchannels");
+  if (names.empty()) session.rights.check_channel("", false);
+  check_rights(names, lists, session.rights);
   const uint32_t kind = is(args[0], "shardchannels") || is(args[0], "shardnumsub") ? TESSERA_SHARDED : 0;
-  if ((is(args[0], "channels") || is(args[0], "shardchannels")) && names.size() <= 1)
+  if (lists && names.size() <= 1)
     return list_names(kind, std::string(names.empty() ? "*" : names[0]), session, reply);
   if (is(args[0], "numsub") || is(args[0], "shardnumsub"))
     return count_each(kind, OwnedArgs(names), session, reply);
@@ -110,8 +120,8 @@ std::span<const Command> pubsub_commands() { return kCommands; }
 
 bool publishes(const Command& command) { return &command == kCommands.data() || &command == &kCommands[1]; }
 
-Post post_of(const Command& command, Args args) {
-  return checked_post(&command == kCommands.data() ? 0 : TESSERA_SHARDED, args);
+Post post_of(const Command& command, Args args, const Rights& rights) {
+  return checked_post(&command == kCommands.data() ? 0 : TESSERA_SHARDED, args, rights);
 }
 
 std::optional<std::string> refusal_while_subscribed(const Command& command) {

@@ -3,6 +3,7 @@
 
 #include "gateway/command/command.h"
 #include "gateway/pubsub/posts.h"
+#include "gateway/users.h"
 
 namespace tessera::gateway {
 
@@ -11,7 +12,7 @@ std::span<const Command> pubsub_commands();
 // Outside a batch such a command goes to the outbox, and is not run.
 bool publishes(const Command& command);
 // Throws a Refusal if it is past a limit.
-Post post_of(const Command& command, Args args);
+Post post_of(const Command& command, Args args, const Rights& rights);
 // With RESP2, a client that has subscriptions could not tell the replies to most commands from messages.
 std::optional<std::string> refusal_while_subscribed(const Command& command);
 

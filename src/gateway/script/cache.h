@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/bytes.h"
@@ -17,17 +18,30 @@ std::string sha1_of(Bytes text);
 class ScriptCache {
  public:
   // When the cache is full those that were used longest ago go. Clients send a script again after NOSCRIPT.
-  void add(const std::string& sha1, Bytes source);
+  // One that has been loaded, or asked for by its SHA-1, goes only to make room for others of its kind.
+  void add(const std::string& sha1, Bytes source, bool is_loaded);
   std::shared_ptr<const std::string> find(const std::string& sha1);
   void clear();
 
  private:
-  using Scripts = std::list<std::pair<std::string, std::shared_ptr<const std::string>>>;
+  struct Script {
+    std::string sha1;
+    std::shared_ptr<const std::string> source;
+    bool is_kept = false;
+  };
+  struct Shelf {
+    std::list<Script> by_last_use;
+    size_t bytes = 0;
+  };
+  using Place = std::list<Script>::iterator;
+
+  Shelf& shelf_of(const Script& script) { return script.is_kept ? kept_ : one_offs_; }
+  void note_use(Place script, bool keeps);
 
   std::mutex mutex_;
-  Scripts by_last_use_;
-  std::map<std::string, Scripts::iterator> by_sha1_;
-  size_t bytes_ = 0;
+  Shelf kept_;
+  Shelf one_offs_;
+  std::map<std::string, Place> by_sha1_;
 };
 
 // The cache as one connection sees it. An EXEC may run its commands many times, so what they do to the cache
@@ -36,7 +50,7 @@ class SessionScripts {
  public:
   explicit SessionScripts(ScriptCache& cache) : cache_(cache) {}
 
-  void add(const std::string& sha1, Bytes source);
+  void add(const std::string& sha1, Bytes source, bool is_loaded);
   std::shared_ptr<const std::string> find(const std::string& sha1) const;
   void clear();
 
@@ -52,6 +66,7 @@ class SessionScripts {
   bool in_exec_ = false;
   bool cleared_ = false;
   std::map<std::string, std::shared_ptr<const std::string>> added_;
+  std::set<std::string> loaded_;  // Of those.
 };
 
 }  // namespace tessera::gateway

@@ -1,0 +1,32 @@
+// TLS with a certificate, for the gateway's clients.
+#pragma once
+
+#include "net/loop.h"
+
+struct ssl_ctx_st;
+
+namespace tessera::gateway {
+
+// A connection's plain bytes. send() takes bytes only when the kernel has all of their record. It may have
+// begun a record with further ones, so the next send() must offer those again.
+class TlsStream : public Stream {
+ public:
+  virtual bool is_in_mid_record() const = 0;
+  // What the kernel has been given during the handshake, and since.
+  virtual uint64_t handshake_bytes() const = 0;
+  virtual uint64_t record_bytes() const = 0;
+};
+
+class TlsIdentity {
+ public:
+  // Throws std::runtime_error, naming the file.
+  TlsIdentity(const std::string& cert_file, const std::string& key_file);
+
+  // Any thread may call this.
+  std::unique_ptr<TlsStream> adopt(net::Loop& loop, net::Descriptor socket, StreamEvents& events) const;
+
+ private:
+  std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;
+};
+
+}  // namespace tessera::gateway
