@@ -23,9 +23,8 @@ void recommend_two_parity_blocks(const FleetLoad& load, FleetHardware hardware) 
   const auto plan = plan_fleet(load, hardware);
   if (!plan || !is_wide(plan->spec.geometry, plan->spec.servers.size() / plan->groups)) return;
   std::cout << fmt::format(
-      "\nWe recommend --code {}+2, on {} servers in {}. That survives two crashes at once, and rebuilds "
-      "sooner.\n",
-      hardware.k, plan->spec.servers.size(), count_text(plan->groups, "wide group"));
+      "\nWe recommend --code {}+2, on {} servers in {}. That survives two crashes at once.\n", hardware.k,
+      plan->spec.servers.size(), count_text(plan->groups, "wide group"));
 }
 
 void print_plan(const FleetLoad& load, const FleetHardware& hardware) {
@@ -57,9 +56,11 @@ void print_plan(const FleetLoad& load, const FleetHardware& hardware) {
       {"", fmt::format("each receives {:.1f} of its {} Gbit/s", plan->keeper_gbit, hardware.keeper_gbit)},
       {"create",
        fmt::format(
-           "tessera create --code {}+{} --shards {} --log-size {}MiB --homes {} --keys {} --link-mbit {}{}",
+           "tessera create --code {}+{} --shards {} --log-size {}MiB --homes {} --keys {} --link-mbit {}{}{}",
            geometry.k, geometry.m, geometry.shards, geometry.log_bytes / kMiB, plan->spec.tuning.homes,
-           plan->spec.tuning.keys, plan->spec.tuning.link_mbit, has_zones ? " --survive-racks 1" : "")},
+           plan->spec.tuning.keys, plan->spec.tuning.link_mbit,
+           plan->groups > 1 ? fmt::format(" --groups {}", plan->groups) : "",
+           has_zones ? " --survive-racks 1" : "")},
   });
   if (hardware.m == 1 && plan->groups > 1) recommend_two_parity_blocks(load, hardware);
 }

@@ -101,9 +101,10 @@ TEST(Size, PlansWideGroupsOnlyWithSeveralParityBlocks) {
   EXPECT_GT(small.groups, 1);
   const FleetPlan wide = plan_fleet(load, {.k = 8, .m = 2, .server_bytes = 240 * kGiB}).value_or(FleetPlan{});
   EXPECT_EQ(wide.groups, 1);
-  EXPECT_GE(wide.spec.shards(), wide.spec.servers.size());
-  EXPECT_THAT(tessera(words_of("size --keys 5000000000 --bytes 1200 --code 8+1 --memory 240GiB")).out,
-              testing::HasSubstr("We recommend --code 8+2"));
+  EXPECT_GE(wide.spec.shards(), 2 * wide.spec.servers.size());
+  EXPECT_THAT(
+      tessera(words_of("size --keys 5000000000 --bytes 1200 --code 8+1 --memory 240GiB")).out,
+      testing::AllOf(testing::HasSubstr(" --groups 5"), testing::HasSubstr("We recommend --code 8+2")));
 }
 
 // benchmarks/capacity.py fills such a cluster.
