@@ -137,6 +137,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [What 40 servers and 1,800 clients exposed](scale.md)
 - [A keeper does once what each of its shards did](wide-clusters.md)
 - [Wide groups, in which all servers share a crash](wide-groups.md)
+- [A rebuild's reserve is kept by the clock](reserve-by-the-clock.md)
 - [One figure for the keys that will come](announced-keys.md)
 - [One group and four, on separate machines](one-and-four-groups.md)
 - [The fleet](the-fleet.md)

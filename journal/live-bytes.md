@@ -20,6 +20,8 @@ Each row is one run of 15 or 20 s on a very busy machine. **The target is missed
 
 On 32 quiet cores over loopback, keepers took 475, 495 and 499 ns for an operation of the main job before, and 432, 419 and 495 after. The host was slow in the last of those runs. Under 200 clients with ticks of 972 they took 601, 533 and 593, and then 456, 422 and 471, which includes [the growth of the logs](log-sizes.md).
 
+In a wide group those reads grow with shards times servers. With 40 servers, 80 shards and only 64,000 operations a second, keepers received 61 MB/s, which is over 6 KB for each write. Reading the extent tables less often while room is plentiful has not been tried.
+
 ## Cleaning
 
 A fold reads each checkpoint slot that it replaces, to count live bytes. If that slot had an older version, the keeper now notes the record's place, length and version, and cleaning reads only its header.
@@ -86,11 +88,14 @@ The servers' wake-ups are the probes, pulses, stamps and counts, whose periods s
 |---|---|
 | A failover; the keeper's death | Notes are in its memory alone. They are made once every checkpoint has the later version (`save_slots`), and a new keeper reads everything. |
 | A writer's death; unknown outcomes | A chunk that was cut has no list, and is read whole. A frame is dead by the same test as before, once its chunk is closed on the home. |
-| Ids, order, intents, expiry, deletes | Only what `choose_moves` would have dropped is skipped. Tombstones that are current are read. |
+| A request id; a key's order | Ids travel in a key's current record, and only what `choose_moves` would have dropped is skipped. No request passes through this code. |
+| A transaction's intent; expiry | A note is made only where a fold has replaced an older version (`save_slots`). So a record that a slot still names is read, whatever it holds and whatever the time. |
+| A delete, and the same key again | A note counts only if the header there has its version. Tombstones that are current are read. |
 | A rehash, a split, a drain | Notes name addresses and not slots. A frame whose slot has moved is read whole (`names_a_slot`). |
 | Damage, and lost servers | `Deaths.*` and `AFrameIsSkippedOnlyOnTheWordOfASoundHeaderAndSlot`. Scrubs read every byte. |
 | The archive, backups and losses | The stream reads the log itself. A lost slot leaves no note. |
 | A full cluster, and overload | No poll is left out while the log is urgent, paced or nearly half full. |
+| No keeper, or no etcd | Only a keeper makes or uses notes, and they need no commit. |
 | Programs of 0.4.0 | They never look behind the bytes that a chunk has used. Their chunks have no list, and any bytes will do for one. |
 | Bindings and encryption | They do not see it. |
 | Ten times the size | Notes grow with the garbage, and have a limit. |

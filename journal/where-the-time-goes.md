@@ -107,7 +107,7 @@ In that build keepers with long round trips folded more at a time, which may hav
 ## What stands in the way
 
 1. **A failover copies the log over busy links.** That is now the worst thing measured, and a failover that copies nothing is the cure.
-2. **Rebuilds get far less than their reserve,** which would be 50 MB/s from each server. That is untraced. Round trips of 50 ms and more are the suspect, since keepers' cores and links were mostly idle in the first run.
+2. **Rebuilds get far less than their reserve,** which would be 50 MB/s from each server. Long round trips were [the cause](reserve-by-the-clock.md) where that was reproduced on one machine.
 3. **Plain keys take too many messages.** Their rush takes ten times its limit, and that of placed keys under four times. Fewer homes were not tried, since the links of so few could not carry the load.
 4. **Overload starves writes,** and a crowd of loaders still fills the logs.
 5. The tail is mostly machines that their hosts starve. Game servers cannot hand their work to others, so nothing was built for that.

@@ -35,13 +35,28 @@ With 40 shards the chosen deal has a share of 0.39, and with 160 of 0.31. The ha
 | A death changes only that server's seats. An heir takes only new parity, and only in the sets that it is in. | `deal_sets`, `Roles` | `ADeathChangesOnlyTheDeadServersSeatsAndHeirsTakeOnlyParity` |
 | While a server or a block is missing, no block moves for a role, in a group of any size. | `Rebuilder::better_place` | `ACrashMovesOnlyWhatItHasLost` |
 
-**Where it meets other features.** A set only ranks the servers that `pick_member` may choose anyway. It is not stored, and no client knows of it. So requests, transactions, expiry, the archive, restores, encryption and the programs of 0.4.0 cannot tell. Keepers that disagree, as in an upgrade, a split or without etcd, only spread the blocks less evenly.
-The simulator's profile `wide` has failovers, folds, splits, racks, drains and additions. A deal takes time in proportion to shards times servers, once for a segment or a block. Status would have needed one for each shard, and does without.
+## Where it meets other features
+
+A set only ranks the servers that `pick_member` may choose anyway. It is not stored, and no client knows of it. The simulator's profile `wide` has failovers, folds, splits, racks, drains and additions.
+
+| it meets | what holds, and where |
+|---|---|
+| A failover, at each of its steps | Copies are placed by `rank_sites`, which knows no sets. A death changes only the dead server's seats (`deal_sets`). `ACrashMovesOnlyWhatItHasLost`. |
+| A client's death, an unknown outcome, a request id, a key's order, an intent, expiry, a delete | They cannot apply. Those are settled in the log and the index, and a set decides only which extents a segment gets. |
+| Folding, cleaning, a rehash | Each new segment comes from `place_segment`. `EachShardOfAWideGroupKeepsToItsServers`. |
+| A split, a drain, a new server | The deal follows the view, and blocks move by `Rebuilder::better_place`. `ANewServerChangesFewSeatsEvenIfTheOthersAreNearlyFull`, and the profile. |
+| The archive, a sync, a power cut, a backup, a restore | They read and write records, wherever those lie. |
+| An accepted loss | Status lists what is lost from each segment's own columns, and never from a set. No test loses `m+1` servers of a wide group on purpose. |
+| A full cluster, and overload | Free room outranks the set (`pick_member`). `AServerThatIsMuchFullerIsPassedOver`, and the wide shapes of `EveryShape`. Admission does not see sets. |
+| No keeper, or no etcd | Keepers whose views differ only spread the blocks less evenly. |
+| Programs of 0.4.0 | Their keepers place blocks in the old way, and entries are the same. `--link-mbit` is refused before format 5. |
+| Slow pollers, bindings, encryption, rights | They cannot apply, since only keepers deal. |
+| Ten times the size | A deal takes time in proportion to shards times servers, once for each view. A group has at most 64 servers. |
 
 ## A reserve and a limit
 
 Nobody knew the links' rates, so a rebuild's floor was a segment in 32 s, however fast they were. With `Tuning::link_mbit` it gets from 10% to 25% of the busiest link. Each shard takes that share divided by the most sets that two servers have in common, so keepers need not agree on anything.
-The reserve is the timetable that folds already had, and within the limit a rebuild still gives way. Whole blocks are too coarse for a limit, so nothing is lent under one. It is off by default, since the rate must be stated. The two percentages are a guess.
+The reserve was at first only the timetable that folds already had ([which failed](reserve-by-the-clock.md) over long round trips), and within the limit a rebuild still gives way. Whole blocks are too coarse for a limit, so nothing is lent under one. It is off by default, since the rate must be stated. The two percentages are a guess.
 
 In `ARebuildGetsItsReserve` every slice is late, and the rebuild takes 2% of the links without the reserve and at least 7% with it. `ARebuildKeepsToItsLimit` has idle links. Neither changes what is written, or when a block counts as rebuilt.
 
@@ -80,3 +95,10 @@ By the formulas of the sizing page, with two crashes a year for each server and 
 | One group at 8+2 | 27,000 |
 
 So `tessera size` plans a wide group only with two parity blocks or more. For five billion keys of 1,200 bytes on servers of 240 GiB, that takes 48 servers, where groups of ten at 8+1 take 50.
+
+## What `create` makes
+
+With no groups in the file it made one, so 40 servers at 8+1 got the worst row above. A refusal would have broken scripts that work with 0.4.0. So it deals 20 or more servers with one parity block into groups of ten, with each rack spread evenly (`src/admin/grouping.h`), unless `--groups` says otherwise.
+The price is that `add-server` then needs `--group`, and that `create` refuses if there are fewer shards or voters than those groups need. `tessera up` still makes one group, since its servers share a machine.
+
+`tessera size` no longer says that a wide group rebuilds sooner, which no run on separate machines has shown. It plans two shards for each of its servers, as [the runs](reserve-by-the-clock.md) had.
