@@ -28,6 +28,12 @@ bool is_among(const std::vector<Copy>& copies, const Copy& copy) {
   return std::ranges::count(copies, copy.salt, &Copy::salt) != 0;
 }
 
+std::set<uint64_t> salts_of(std::span<const Copy> copies) {
+  std::set<uint64_t> salts;
+  for (const Copy& copy : copies) salts.insert(copy.salt);
+  return salts;
+}
+
 // On a slow link the jobs that were under way at a server's death take seconds to end.
 Time start_of_outage(const ShardTerm& owner) {
   const Time death = owner.context().board.read()->last_death;
@@ -188,8 +194,9 @@ class Failover {
     co_return true;
   }
 
-  // So that no later step meets a hollow chunk. A retired copy's own log is good only for those.
+  // Before a kept standby's log is read or written. A retired copy's own log is good only for those chunks.
   Task<bool> fill_hollow_standbys() {
+    if (takes_shortcuts() && (!replays() || goes_on())) co_return true;
     for (const Copy& standby : change_.standbys) {
       while (!standby.complete && !TESSERA_MUTANT(failover_with_hollow_chunks)) {
         const std::optional<bool> found = co_await fill_some_hollow_chunks(owner_, home(), standby);
@@ -242,12 +249,24 @@ class Failover {
     return shortcuts;
   }
 
-  // Gives the home's log and tables to the new copies. A replay publishes records that only the heir's log
-  // has, and a later replay must not contradict it, so before one the old standbys get that log too.
-  Task<bool> transfer_logs() {
+  // A replay publishes records that only the heir's log has, and a later replay must not contradict it, so
+  // before one the old standbys get that log too.
+  std::vector<Copy> find_receivers() const {
     std::vector<Copy> receivers = fresh_;
     if ((replays() && !TESSERA_MUTANT(no_give)) || fenced_.unreadable_logs != 0) receivers = copies(true);
     std::erase_if(receivers, [&](const Copy& copy) { return copy.salt == log_holder().salt; });
+    return receivers;
+  }
+
+  // Whether the last try's transfer had the same ends, and the same job.
+  bool goes_on() const {
+    return headway_.source == log_holder().salt && headway_.receivers == salts_of(find_receivers()) &&
+           headway_.shortcuts.has_value() == takes_shortcuts() && headway_.log.found.has_value() == replays();
+  }
+
+  // Gives the home's log and tables to the new copies.
+  Task<bool> transfer_logs() {
+    const std::vector<Copy> receivers = find_receivers();
     if (change_.last_seen != nullptr) {
       std::erase_if(*change_.last_seen, [&](const auto& seen) {
         return !takes_shortcuts() || std::ranges::count(receivers, seen.first, &Copy::salt) != 0;
@@ -269,10 +288,10 @@ class Failover {
     TaskGroup beside(owner_.env());
     beside.spawn(carry_tables(), has_tables);
     const bool has_log = co_await transfer_log(owner_, log_holder(), table_, receivers, done, spare_logs,
-                                               note_progress, shortcuts());
+                                               note_progress, headway_.shortcuts);
     co_await beside.join();
     if (!has_log && replays() && found().unreadable) {
-      done = {};
+      headway_.source = 0;
       co_await owner_.commit(with_unreadable_logs(owner_));
     }
     if (!has_log || !has_tables) co_return false;
@@ -296,17 +315,13 @@ class Failover {
     co_return good;
   }
 
-  // What the last try has done of this transfer, if it had the same ends.
+  // What the last try has done of this transfer.
   Transferred& transferred_to(std::span<const Copy> receivers) {
-    std::set<uint64_t> salts;
-    for (const Copy& copy : receivers) salts.insert(copy.salt);
-    if (headway_.source != log_holder().salt || headway_.receivers != salts ||
-        headway_.took_shortcuts != takes_shortcuts() || headway_.log.found.has_value() != replays())
-      headway_.log = {.found = replays() ? std::optional(ReplaySet{}) : std::nullopt};
+    if (goes_on()) return headway_.log;
     headway_.source = log_holder().salt;
-    headway_.took_shortcuts = takes_shortcuts();
-    headway_.receivers = std::move(salts);
-    return headway_.log;
+    headway_.receivers = salts_of(receivers);
+    headway_.shortcuts = shortcuts();
+    return headway_.log = {.found = replays() ? std::optional(ReplaySet{}) : std::nullopt};
   }
 
   View view_with_new_copies() const {

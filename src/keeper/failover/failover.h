@@ -46,7 +46,7 @@ struct Headway {
   // The salts of the transfer's ends.
   uint64_t source = 0;
   std::set<uint64_t> receivers;
-  bool took_shortcuts = false;
+  std::optional<Shortcuts> shortcuts;
   Transferred log;
 };
 

@@ -51,10 +51,11 @@ Task<std::optional<bool>> fill_some_hollow_chunks(ShardOwner& owner, Copy source
     bytes += lengths.emplace_back(units * unit_bytes);
   }
 
-  // Whole chunks, since that memory may have held them before, with frames that a replay has since ruled out.
+  // All of a chunk whose owner was cut: that memory may have held it before, with frames that a replay has
+  // since ruled out.
   Scratch scratch;
   std::vector<ChunkBytes> chunks;
-  if (!co_await read_chunks(owner, source, table, heads, true, scratch, chunks, gives_way_until))
+  if (!co_await read_chunks(owner, source, table, heads, false, scratch, chunks, gives_way_until))
     co_return std::nullopt;
   std::vector<Frame> frames;
   for (const ChunkBytes& chunk : chunks) {
@@ -63,8 +64,8 @@ Task<std::optional<bool>> fill_some_hollow_chunks(ShardOwner& owner, Copy source
   SpareRound writing(&owner.spare(), gives_way_until);
   Link& link = owner.link(standby);
   for (size_t i = 0; i < chunks.size(); ++i) {
-    const Bytes bytes = bytes_in(chunks[i].bytes);
-    owner.layout().for_each_part(standby, owner.layout().log(chunks[i].address), lengths[i],
+    const Bytes bytes = bytes_in(chunks[i].bytes).substr(0, lengths[i]);
+    owner.layout().for_each_part(standby, owner.layout().log(chunks[i].address), bytes.size(),
                                  [&](RegionOffset at, uint64_t done, uint64_t length) {
                                    writing.write(link, at, bytes.substr(done, length));
                                  });

@@ -14,9 +14,9 @@ namespace tessera {
 namespace {
 
 // Several batches are under way, so that the source sends while the others receive.
-constexpr uint64_t kBatchBytes = 512 * kKiB;
-constexpr int kFirstLanes = 6;
-constexpr int kMostLanes = 64;
+constexpr uint64_t kBatchBytes = 128 * kKiB;
+constexpr uint64_t kFirstWindowBytes = 3 * kMiB;
+constexpr uint64_t kMostLanes = 256;
 // A chunk's headers are about a tenth of it, or else it has no list and is read in full.
 constexpr uint64_t kSkimmedForOneByte = 8;
 
@@ -52,7 +52,8 @@ class LogTransfer {
       if (!TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
     }
     if (!co_await find_common_ends() || !plan()) co_return false;
-    while (lane_count_ < kFirstLanes) add_lane();
+    while (lane_count_ * batch_bytes_ < std::min(kFirstWindowBytes, owner_.geometry().log_bytes / 4 * 3))
+      add_lane();
     co_await lanes_.join();
     if (!good_) co_return false;
     TESSERA_PROBE("log given");
@@ -83,7 +84,8 @@ class LogTransfer {
   // ends in the same place.
   bool lacks(const Copy& copy, uint32_t head) const {
     const auto theirs = their_tables_.find(copy.salt);
-    if (!shortcuts_ || theirs == their_tables_.end()) return !is_hollow_on(copy, head);
+    if (is_hollow_on(copy, head)) return false;
+    if (!shortcuts_ || theirs == their_tables_.end()) return true;
     const bool is_alike = theirs->second[head] == table_[head] && holds_its_units(theirs->second, head) &&
                           (ChunkEntry(table_[head]).used() || TESSERA_MUTANT(cut_chunks_are_alike));
     return !is_alike && !common_ends_.contains(head);
@@ -124,7 +126,6 @@ class LogTransfer {
   }
 
   bool plan() {
-    const uint64_t most = std::min(kBatchBytes, owner_.geometry().log_bytes / 8);
     std::array<Batch, 2> open{Batch{}, Batch{.skims = true}};
     for (uint32_t unit = 0, end_of_chunk = 0; unit < table_.size(); ++unit) {
       const ChunkEntry entry(table_[unit]);
@@ -146,7 +147,7 @@ class LogTransfer {
       Batch& batch = open[skims ? 1 : 0];
       batch.heads.push_back(unit);
       batch.cost += cost;
-      if (batch.cost >= most) batches_.push_back(std::exchange(batch, {.skims = skims}));
+      if (batch.cost >= batch_bytes_) batches_.push_back(std::exchange(batch, {.skims = skims}));
     }
     std::ranges::copy_if(open, std::back_inserter(batches_), &Batch::cost);
     return true;
@@ -428,7 +429,8 @@ class LogTransfer {
   uint64_t whole_cost_ = 0;
   uint64_t half_costs_done_ = 0;
   Duration quickest_ = 1h;  // Of the batches.
-  int lane_count_ = 0;
+  const uint64_t batch_bytes_ = std::min(kBatchBytes, owner_.geometry().log_bytes / 8);
+  uint64_t lane_count_ = 0;
   bool good_ = true;
   TaskGroup lanes_{owner_.env()};
 };

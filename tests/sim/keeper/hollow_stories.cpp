@@ -120,6 +120,20 @@ void a_long_log_stays_where_it_is(Stage& stage) {
   stage.until_failover();
 }
 
+// The view already has the new standby, with its hollow chunks.
+void a_failover_is_interrupted_in_its_replay(Stage& stage) {
+  stage.must_reach("chunk given by an earlier try");
+  stage.put_some();
+  stage.world.run_for(1s);
+  ServerProcess& paused = stage.home();
+  paused.machine.pause();
+  stage.until_probe("heir committed");
+  stage.network.reset_connections(stage.home().machine, &stage.keeper().last_worker());
+  fail_over_and_stop(stage);
+  expect(std::ranges::any_of(entries_of(stage, 1), is_hollow), "the second try leaves the log behind too");
+  crash_the_home_and_wake(stage, paused);
+}
+
 template <bool kPausesHome>
 void a_paused_copy_fills_the_hollow_chunks(Stage& stage) {
   stage.must_reach("hollow chunks filled in a pause");
@@ -349,6 +363,7 @@ std::vector<Story> hollow_stories() {
        a_long_log_stays_where_it_is<true>,
        kLongLog,
        {"complete_while_hollow"}},
+      {"AFailoverIsInterruptedInItsReplay", a_failover_is_interrupted_in_its_replay, kUnfolded, {}},
       {"APausedStandbyFillsTheHollowChunks",
        a_paused_copy_fills_the_hollow_chunks<false>,
        kUnfolded,
