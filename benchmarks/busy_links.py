@@ -155,6 +155,8 @@ def main() -> int:
 
         seconds = options.before + options.after
         figures |= cluster.run_job(options.rate, options.warmup, seconds, story, **job)
+        pauses = re.findall(r"failover to .* lost (?:the|a) (\w+),.* paused for (.*)", logs_of(cluster))
+        figures["pauses"] = sorted(map(": ".join, pauses))
         figures["keepers_benched"] = logs_of(cluster).count("leaves its shards")
     print(json.dumps(figures))
     return 1 if figures["failed"] else 0
