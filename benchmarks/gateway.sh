@@ -1,15 +1,18 @@
 #!/usr/bin/env bash
-# Times pipelined SET and GET through one gateway, through one that is --unordered, and on one unreplicated
+# Times GET, SET and INCR through one gateway, through one that is --unordered, and on one unreplicated
 # Valkey, by turns.
 #
 #   benchmarks/gateway.sh [GATEWAY FLAGS]
 #
 # It needs valkey-server and valkey-benchmark 9 on the PATH (or VALKEY_BIN, their folder). LOADS lists the
-# loads as VALUE_BYTES:KEYS:CONNECTIONS:PIPELINE, and UP_FLAGS shapes the cluster.
+# loads as VALUE_BYTES:KEYS:CONNECTIONS:PIPELINE:COMMANDS, and UP_FLAGS shapes the cluster. Loads with the same
+# values and keys that follow each other share a cluster.
 set -euo pipefail
 tessera=${TESSERA:-$(dirname "$0")/../build/release/bin/tessera}
 PATH=${VALKEY_BIN:+$VALKEY_BIN:}$PATH
-loads=${LOADS:-100:1000000:50:64 1200:1000000:50:64 1200:1000000:50:16 1200:1000000:50:1 100000:5000:16:4}
+loads=${LOADS:-100:1000000:1:1:get,set 100:1000000:1:64:set 100:1000000:1:1024:set 100:1000000:50:1:get,set
+  100:1000000:50:64:get,set,incr 1200:1000000:1:1024:set 1200:1000000:50:16:get,set 100000:5000:16:4:get,set
+  100:1000:50:64:set 100:1:50:1:incr 100:1:50:64:incr}
 seconds=${SECONDS_EACH:-5}
 rounds=${ROUNDS:-3}
 valkey_port=${VALKEY_PORT:-16379}
@@ -61,19 +64,24 @@ rate() {
 
 median() { xargs -n 1 <<<"$1" | sort -n | sed -n "$(((rounds + 1) / 2))p"; }
 
-echo 'command value_bytes connections pipeline   valkey/s  gateway/s ratio unordered/s ratio'
+filled=
+echo 'command value_bytes     keys connections pipeline   valkey/s  gateway/s ratio unordered/s ratio'
 for load in $loads; do
-  IFS=: read -r bytes keys connections pipeline <<<"$load"
-  start "$@"
-  for port in "${ports[@]:1}"; do rate "$port" set -P 8 -n "$keys" --sequential >/dev/null; done
-  for command in get set; do
+  IFS=: read -r bytes keys connections pipeline commands <<<"$load"
+  if [[ $filled != "$bytes:$keys" ]]; then
+    stop
+    start "$@"
+    for port in "${ports[@]:1}"; do connections=50 rate "$port" set -P 8 -n "$keys" --sequential >/dev/null; done
+    filled=$bytes:$keys
+  fi
+  commands=${commands:-get,set}
+  for command in ${commands//,/ }; do
     rates=("" "" "")
     for ((round = 0; round < rounds; round++)); do
       for i in 0 1 2; do rates[i]+=" $(rate "${ports[i]}" "$command" -P "$pipeline" --duration "$seconds")"; done
     done
-    echo "$command $bytes $connections $pipeline $(for each in "${rates[@]}"; do median "$each"; done | xargs)" |
-      awk '{ printf "%-7s %11d %11d %8d %10d %10d %5.2f %11d %5.2f\n",
-             toupper($1), $2, $3, $4, $7, $5, $5 / $7, $6, $6 / $7 }'
+    echo "$command $bytes $keys $connections $pipeline $(for each in "${rates[@]}"; do median "$each"; done | xargs)" |
+      awk '{ printf "%-7s %11d %8d %11d %8d %10d %10d %5.2f %11d %5.2f\n",
+             toupper($1), $2, $3, $4, $5, $8, $6, $6 / $8, $7, $7 / $8 }'
   done
-  stop
 done

@@ -60,3 +60,16 @@ The tests are in `tests/gateway/runs_test.cpp`, and the stories in `tests/sim/tr
 | A slow poller, and the bindings | Only the gateway can ask for a brief transaction. |
 | A user with limited rights | A command that `Rights::refusal` forbids ends the run. `WithUsers.APipelineTakesNoForbiddenCommandAlong`. |
 | Ten times the usual size | It takes 128 keys and 256 commands. `OneEndsAtATransactionsLimit`. |
+
+`pipelines-are-seen-out-of-order` watches the order from a second gateway while homes are killed and the first is paused. `stalled-pipeline-stops-gets-with-no-keeper` reads the keys of a pipeline that keeps timing out.
+
+## Cheaper transactions
+
+One connection's runs are bound by the gateway's thread, which spent 10 µs on a key on a busy machine. Two thirds of that are the library's two writes, and no function has over 4%.
+
+| change | gain by itself |
+|---|---|
+| The gateway and the library find a key among 128 by a byte of its hash, and not by comparing all. | Comparisons fell from 6% of the thread's samples to under 1%. |
+| A finish or a commit claims at once, where a batch first read the slot that it had just published. | The client's time for a trade of 100 bytes fell from 17.5, 16.9 and 17.5 µs to 16.8, 16.1 and 16.5. At 1,200 bytes, and in a run's rate, no gain showed. |
+| Sending the anchor's lock and the other intents together. | Not built. A rival could fence the anchor before the lock lands, undo its key's intent, and so tear the transaction. |
+| Finishing from the frame that the client has kept, with no claim. | Not built. It would save two of a key's seven steps. |

@@ -10,6 +10,11 @@ namespace {
 constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
 constexpr Cause kIndexGrows{TESSERA_UNAVAILABLE, "new keys come faster than the index can grow"};
 
+bool ends_an_intent(const Submission& request) {
+  return request.part != nullptr &&
+         (request.part->role == Role::kFinish || request.part->role == Role::kCommit);
+}
+
 void set_aside(Shard& shard, List<Submission>& requests) {
   for (Submission& request : requests) shard.log().admission().set_aside(request);
 }
@@ -36,9 +41,12 @@ void Write::look_up() {
 void Write::use_hint(Hint& hint) {
   seen_ = hint.sighting();
   // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
-  const bool shortcut = (!cluster().batching() || (hint.own_versions > 1 && hint.held_epoch != 0)) &&
-                        !first_.route && !shard().full() &&
-                        likely_to_write(shard().geometry(), requests_, seen_) && !must_stand_back();
+  // Nobody else writes a key between a transaction's intent and its end.
+  const bool ends_intent = hint.slot.annotated() && std::ranges::any_of(requests_, ends_an_intent);
+  const bool shortcut =
+      (!cluster().batching() || ends_intent || (hint.own_versions > 1 && hint.held_epoch != 0)) &&
+      !first_.route && !shard().full() && likely_to_write(shard().geometry(), requests_, seen_) &&
+      !must_stand_back();
   if (shortcut && has_held_number(party(), hint)) {
     plan(&kUnread, seen_);
     if (plan_.kind != Plan::Kind::kNothing) {

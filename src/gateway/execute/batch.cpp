@@ -122,11 +122,12 @@ bool Batch::make_blind(std::span<tessera_request> steps) const {
   // Only a function can decline a request id, or check a watch.
   if (!request_id_.empty() || !footprint_.watched_keys().empty()) return false;
   if (repeats_in_vain_) return false;  // It is refused when it runs.
+  int64_t now_ms = 0;
   for (const auto& [call, keys] : footprint_.parts()) {
     const auto& [command, args] = call;
     if (command->blind == nullptr) return false;
     const size_t stride = command->stride(args);
-    const int64_t now_ms = session_->channel.time_ms();
+    if (now_ms == 0) now_ms = session_->channel.time_ms();
     for (size_t i = 0; i < keys.size(); ++i) {
       tessera_request& step = steps[cells_.index_of(keys[i])];
       const uint32_t earlier = std::exchange(step, Request::get(keys[i])).op;
