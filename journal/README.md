@@ -170,6 +170,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Users and TLS in the gateway](gateway-users-and-tls.md)
 - [Stock tools on the gateway](gateway-stock-tools.md)
 - [Collections, and format 5](collections.md)
+- [The pages of large collections](pages.md)
 - [The gateway's password, and its flushes](gateway-password-and-flush.md)
 - [Restarting a gateway under load](gateway-restart.md)
 - [Watches, channels and blocking pops](channels.md)

@@ -1,7 +1,7 @@
 # Collections, and format 5
 
 Of twelve open game backends, six need hashes or sets and five need sorted sets. With strings alone, a studio could not switch Valkey off.
-Collections of up to 1 MiB are built. Larger ones are designed and their rules are modelled, but they are not built.
+This is about whole heads, and the first design of pages. [The pages as they were built](pages.md) differ from that.
 
 ## Where the type lies
 
@@ -118,4 +118,4 @@ A collection is a value. The gateway changes it in an update or a transaction, a
 | Programs of 0.4.0 | `Planner::check_format`, and the level's fence | `HeadsAndHiddenKeysWaitForTheUpgrade`, `upgrade-under-load` |
 | The I/O thread and each binding | the one submit | `EveryKind`, `test_collections.py` |
 | Encryption and rights | The words name no key but the request's. | |
-| Ten times the size | A command's time grows with the collection, which is why it has a limit. | `RefuseBadWordsAndOtherTypes` |
+| Ten times the size | A command's time grows with the collection, which is why a large one has pages. | `RefuseBadWordsAndOtherTypes` |

@@ -38,6 +38,9 @@ typedef struct tessera_element {
 /* Takes the next element off a result's `value`, into which it points. Returns 0 if there is none. */
 TESSERA_API int tessera_next_element(tessera_bytes* reply, tessera_element* element);
 
+/* Only Tessera's own programs use it. */
+TESSERA_API void* tessera_reserved_page_cache(tessera_client* client);
+
 #ifdef __cplusplus
 }
 #endif

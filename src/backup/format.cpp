@@ -1,5 +1,7 @@
 #include "backup/format.h"
 
+#include "format/hidden_key.h"
+
 #include <xxhash.h>
 
 #include "tessera/tessera.h"
@@ -54,9 +56,9 @@ bool decode_entries(Bytes payload, uint32_t count, std::vector<Entry>& entries) 
   while (payload.size() >= sizeof(EntryHeader)) {
     const auto header = load<EntryHeader>(payload.data());
     payload.remove_prefix(sizeof header);
-    if (header.key_bytes > TESSERA_MAX_KEY_BYTES || header.type > TESSERA_LIST ||
-        header.value_bytes > TESSERA_MAX_VALUE_BYTES || header.expires_at_ms < 0 ||
-        header.key_bytes + header.value_bytes > payload.size()) {
+    if ((header.key_bytes > TESSERA_MAX_KEY_BYTES && header.key_bytes != kHiddenKeyBytes) ||
+        header.type > TESSERA_LIST || header.value_bytes > TESSERA_MAX_VALUE_BYTES ||
+        header.expires_at_ms < 0 || header.key_bytes + header.value_bytes > payload.size()) {
       return false;
     }
     entries.push_back({payload.substr(0, header.key_bytes),

@@ -9,6 +9,8 @@
 #include "backup/session.h"
 #include "backup/window.h"
 #include "client/request.h"
+#include "collection/head.h"
+#include "format/page_key.h"
 #include "net/limits.h"
 
 namespace tessera::backup {
@@ -33,6 +35,14 @@ ClientSettings for_restoring(ClientSettings settings) {
 bool may_pass(uint32_t status) {
   return status == TESSERA_FULL || status == TESSERA_BUSY || status == TESSERA_UNAVAILABLE ||
          status == TESSERA_UNKNOWN;
+}
+
+// A merge that was under way then must not end now, since its pages may have been deleted meanwhile.
+std::optional<std::string> without_claims(const Entry& entry) {
+  auto head = entry.type != TESSERA_STRING ? collection::PagedHead::in(entry.value) : std::nullopt;
+  if (!head || head->claims.empty()) return std::nullopt;
+  head->claims.clear();
+  return head->encode();
 }
 
 // Sends the deletes again and again, until each has been answered.
@@ -131,22 +141,26 @@ class Loader {
         throw Failure(TESSERA_UNAVAILABLE,
                       "too few servers answered with clocks that agree to tell which keys have expired");
       const bool absent = entry.absent || (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms);
-      const bool replaces = overwrite_ && (!absent || file_.deletes());
+      // A page never changes, but one that the cluster has may be about to be swept.
+      const bool is_its_page = is_page(entry.key);
+      const bool replaces = is_its_page ? !absent : overwrite_ && (!absent || file_.deletes());
       // A refill's delete ends an intent whose fate is lost.
       if (absent && !replaces && !refills_ && entry.request_ids.empty()) {
         if (!entry.absent) ++tally_.expired;
         finish(tag);
         continue;
       }
+      const std::optional<std::string> head = without_claims(entry);
+      const Bytes value = head ? Bytes(*head) : entry.value;
       const tessera_status status = session_.store().restore(
           {.size = sizeof(tessera_request),
            .op = absent ? TESSERA_DELETE : TESSERA_PUT,
            .tag = absent ? tag | kOnlyIds : tag,
            .key = {entry.key.data(), entry.key.size()},
-           .value = {entry.value.data(), entry.value.size()},
+           .value = {value.data(), value.size()},
            .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
            .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
-           .expiry_ms = entry.expires_at_ms,
+           .expiry_ms = is_its_page ? expiry_of_restored_page(now_ms.value_or(0)) : entry.expires_at_ms,
            .delta = absent ? 0 : entry.type,
            .with_values = kOwnMark},
           entry.request_ids);
@@ -165,7 +179,8 @@ class Loader {
     --in_flight_;
     const uint64_t tag = result.tag & ~kOnlyIds;
     if (result.status <= TESSERA_CONFLICT) {
-      if (tag == result.tag) result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
+      if (tag == result.tag && !is_page(entry_of(tag).key))
+        result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
       if (tag != result.tag && !entry_of(tag).absent) ++tally_.expired;
       finish(tag);
       return;
@@ -225,7 +240,9 @@ bool cluster_has_keys(const ClientSettings& settings) {
   Session session(for_restoring(settings));
   for (uint64_t cursor = 0;;) {
     const tessera_result& page = session.read_page(cursor, false);
-    const auto present = [](const tessera_entry& entry) { return entry.expires_at_ms != kAbsentEntry; };
+    const auto present = [](const tessera_entry& entry) {
+      return entry.expires_at_ms != kAbsentEntry && !is_page(bytes(entry.key));
+    };
     if (std::ranges::any_of(std::span(page.entries, page.entry_count), present)) return true;
     cursor = page.cursor;
     if (cursor == 0) return false;
@@ -246,6 +263,8 @@ uint64_t sweep(const ClientSettings& settings, Bytes prefix, Sweep kind,
     const tessera_result& page = session.read_page(cursor, false, prefix);
     std::vector<std::string> keys;
     for (const tessera_entry& entry : std::span(page.entries, page.entry_count)) {
+      // A merge may have just written it. The keepers delete those that no head needs.
+      if (is_page(bytes(entry.key))) continue;
       if ((entry.expires_at_ms == kAbsentEntry || kind == Sweep::kAllKeys) && goes(bytes(entry.key)))
         keys.emplace_back(bytes(entry.key));
     }

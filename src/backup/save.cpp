@@ -1,12 +1,65 @@
 #include "backup/save.h"
 
 #include "backup/crew.h"
+#include "backup/failure.h"
 #include "backup/session.h"
 #include "client/read/scan.h"
 #include "client/request.h"
+#include "collection/head.h"
+#include "format/page_key.h"
 
 namespace tessera::backup {
 namespace {
+
+constexpr uint64_t kPagesAtOnce = 256;
+// A level may be merged away while it is read. The older ones then still serve.
+constexpr int kMostLooksAtAHead = 1000;
+
+using Add = std::function<void(const Entry&)>;
+
+// Returns false if one of its pages has gone.
+bool save_level(Session& session, Bytes name, const collection::Level& level, const Add& add) {
+  bool is_whole = true;
+  for (uint64_t next = 0; next < level.pages && is_whole;) {
+    std::vector<std::string> keys;
+    for (; next < level.pages && keys.size() < kPagesAtOnce; ++next)
+      keys.push_back(key_of_page(name, level.id, next));
+    session.get_all(keys, [&](size_t index, const tessera_result& page) {
+      is_whole = is_whole && page.status == TESSERA_OK;
+      if (is_whole) add({.key = keys[index], .value = bytes(page.value), .expires_at_ms = kPageExpiry});
+    });
+  }
+  return is_whole;
+}
+
+// Saves what the key holds at some moment. That is a head only once the file has all the levels that it
+// names.
+void save_paged(Session& session, const std::string& name, const Add& add) {
+  std::vector<Word> saved;
+  std::optional<Word> missed;
+  for (int looks = 0; looks < kMostLooksAtAHead; ++looks) {
+    std::string value;
+    std::optional<Entry> entry;
+    session.get_all({&name, 1}, [&](size_t /*index*/, const tessera_result& found) {
+      if (found.status == TESSERA_ABSENT) return;
+      entry = {.key = name, .value = value = bytes(found.value), .expires_at_ms = found.expires_at_ms};
+      entry->type = is_head(found) ? static_cast<uint8_t>(found.counter) : 0;
+    });
+    if (!entry) return;
+    const auto head = entry->type != TESSERA_STRING ? collection::PagedHead::in(value) : std::nullopt;
+    if (!head) return add(*entry);
+    if (missed && head->names(*missed)) throw Failure(TESSERA_LOST, "a page of a collection is lost");
+    missed.reset();
+    // The newest go soonest.
+    for (const collection::Level& level : head->levels) {
+      if (missed || std::ranges::count(saved, level.id) != 0) continue;
+      save_level(session, name, level, add) ? saved.push_back(level.id) : void(missed = level.id);
+    }
+    if (!missed) return add(*entry);
+  }
+  throw Failure(TESSERA_UNAVAILABLE,
+                "a collection changes faster than it can be read; take the backup without --scan");
+}
 
 // Takes one shard after another, until it meets the end of the scan.
 void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& file, Crew& crew) {
@@ -15,6 +68,10 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
     crew.advance(block.entries(), block.size());
     file.append(block);
   };
+  const Add add = [&](const Entry& entry) {
+    block.add(entry);
+    if (block.full()) write_block();
+  };
   // The count may pass the last shard that a cursor can name.
   const auto take_shard = [&]() -> std::optional<uint64_t> {
     const uint32_t shard = next_shard++;
@@ -22,16 +79,23 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
   };
   for (std::optional<uint64_t> cursor = take_shard(); cursor && !crew.stopping();) {
     const tessera_result& page = session.read_page(*cursor, true);
+    const uint64_t next = page.cursor;
+    std::vector<std::string> paged;
     for (size_t i = 0; i < page.entry_count; ++i) {
       const tessera_entry& entry = page.entries[i];
-      block.add({.key = bytes(entry.key),
-                 .value = bytes(entry.value),
-                 .expires_at_ms = entry.expires_at_ms,
-                 .type = static_cast<uint8_t>(page.value.data[i])});
-      if (block.full()) write_block();
+      const auto type = static_cast<uint8_t>(page.value.data[i]);
+      if (type != TESSERA_STRING && collection::is_paged(bytes(entry.value))) {
+        paged.emplace_back(bytes(entry.key));
+      } else {
+        add({.key = bytes(entry.key),
+             .value = bytes(entry.value),
+             .expires_at_ms = entry.expires_at_ms,
+             .type = type});
+      }
     }
-    if (page.cursor == 0) break;
-    cursor = cursor_shard(page.cursor) == cursor_shard(*cursor) ? page.cursor : take_shard();
+    for (const std::string& name : paged) save_paged(session, name, add);
+    if (next == 0) break;
+    cursor = cursor_shard(next) == cursor_shard(*cursor) ? next : take_shard();
   }
   if (block.entries() > 0) write_block();
 }

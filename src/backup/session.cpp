@@ -67,4 +67,30 @@ const tessera_result& Session::read_page(uint64_t cursor, bool with_values, Byte
   return page;
 }
 
+void Session::get_all(std::span<const std::string> keys,
+                      const std::function<void(size_t, const tessera_result&)>& take) {
+  std::vector<bool> is_taken(keys.size());
+  insist([&] {
+    Verdict verdict;
+    for (size_t next = 0; next < keys.size() || store_.in_flight() > 0;) {
+      for (; next < keys.size(); ++next) {
+        if (is_taken[next]) continue;
+        const tessera_status status =
+            store_.submit(allow_hidden({.size = sizeof(tessera_request),
+                                        .op = TESSERA_GET,
+                                        .tag = next,
+                                        .key = {keys[next].data(), keys[next].size()}}));
+        if (status == TESSERA_BUSY) break;
+        if (status != TESSERA_OK) throw Failure(status, store_.last_error());
+      }
+      for (const tessera_result& result : poll()) {
+        is_taken[result.tag] = result.status <= TESSERA_ABSENT || is_head(result);
+        if (is_taken[result.tag]) take(result.tag, result);
+        if (!is_taken[result.tag]) verdict = {static_cast<tessera_status>(result.status), result.message};
+      }
+    }
+    return verdict;
+  });
+}
+
 }  // namespace tessera::backup

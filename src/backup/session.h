@@ -21,6 +21,10 @@ class Session {
   std::span<const tessera_result> poll();
   // Gives the page of the scan at this cursor, and waits through a failover for it. It lasts like a result.
   const tessera_result& read_page(uint64_t cursor, bool with_values, Bytes prefix = {});
+  // Gets the keys, which may be hidden, and waits through a failover for them. `take` is given each one's
+  // position and its result, which is a head, a value or TESSERA_ABSENT.
+  void get_all(std::span<const std::string> keys,
+               const std::function<void(size_t, const tessera_result&)>& take);
 
  private:
   net::Loop loop_;

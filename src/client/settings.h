@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,10 @@
 #include "verbs/secret.h"
 
 namespace tessera {
+
+namespace collection {
+class PageCache;
+}
 
 // The expiry with which a restore's scan lists an absent key that remembers request ids.
 constexpr int64_t kAbsentEntry = -1;
@@ -31,9 +36,13 @@ struct ClientSettings {
   uint32_t remembered_keys = 32768;  // Whose slots the client keeps. A power of two.
   uint32_t max_in_flight = 16384;
   uint64_t max_in_flight_bytes = 256 * kMiB;
-  uint64_t burst_bytes = kMiB;  // Of writes to one shard, until its log has shown that it takes more.
-  uint32_t most_lone_rows = 8;  // With more in flight, it batches.
-  bool is_application = false;  // See wire::Proof.
+  uint64_t burst_bytes = kMiB;     // Of writes to one shard, until its log has shown that it takes more.
+  uint32_t most_lone_rows = 8;     // With more in flight, it batches.
+  uint64_t page_bytes = 8 * kKiB;  // Of the large collections that it writes. See journal/pages.md.
+  uint64_t page_cache_bytes = 256 * kMiB;
+  std::shared_ptr<collection::PageCache> page_cache;  // If it is set, it outlasts the store.
+  bool merges = true;                                 // A keeper's own client is too short-lived for that.
+  bool is_application = false;                        // See wire::Proof.
   // For `tessera restore`: it may write the keys that answer "lost" to other clients, and its writes drop
   // request ids. Its scans pass over lost keys, and list the absent ones that remember ids.
   bool restores = false;

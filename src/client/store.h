@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "client/pages/suspect_levels.h"
 #include "client/settings.h"
 #include "format/hash.h"
 #include "format/record.h"
@@ -45,6 +46,8 @@ class Store {
   // With ClientSettings::restores: a write that gives its key these request ids, as a record has them. Their
   // bytes must last until its result.
   tessera_status restore(const tessera_request& request, Bytes request_ids);
+  // Deletes the pages of those levels that the collection no longer needs, and takes those out of the list.
+  Task<> sweep_pages(std::string name, SuspectLevels& levels);
   const char* last_error() const;
   Sharding sharding() const;
 
@@ -67,7 +70,8 @@ class Store {
   // no turn on a busy key, and others do not wait for them. Those that have begun go on racing. It returns
   // whether the store now dozes, which it does only if it has met rivals lately. Call run_timers() then.
   bool set_dozing(bool dozing);
-  // False while the intents of transactions that have been answered are being finished or undone.
+  // False while the intents of transactions that have been answered are being finished or undone, or
+  // a small level of a collection is being written.
   bool is_tidy() const;
   // The owner's thread has just waited so long for a processor.
   void note_overslept(Duration time);

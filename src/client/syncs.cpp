@@ -167,6 +167,7 @@ void Syncs::finish(const std::shared_ptr<Sync>& sync, Cause cause, size_t copies
   }
   sync->waiters = 0;
   const Request& request = sync->request;
+  if (request.errand != nullptr) return request.errand->end(cause);
   tessera_result& result =
       results_.add(request.tag, request.submitted, {}, {}, static_cast<uint32_t>(request.key.size()));
   result.status = cause.status;

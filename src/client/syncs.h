@@ -10,6 +10,7 @@ namespace tessera {
 
 class Counters;
 class Engine;
+struct Errand;
 struct PassWords;
 
 class Syncs {
@@ -21,6 +22,7 @@ class Syncs {
     Time deadline;
     uint64_t since = 0;  // A loss mark from before the writes that it is about.
     bool all_shards = false;
+    Errand* errand = nullptr;  // It ends this, and has no result.
   };
 
   Syncs(Cluster& cluster, Engine& engine, const Counters& counters, Results& results, const LossMarks& losses)

@@ -1,5 +1,6 @@
 // Redis's commands on hashes, sets, sorted sets and lists. Each is a pure function of its words and of what
-// its keys hold. The library and the gateway run the same ones, inside an update, a transaction or a get.
+// its keys hold, and may be run again if it has missed a page. The library and the gateway run the same ones,
+// inside an update, a transaction or a get.
 #pragma once
 
 #include <array>
@@ -7,7 +8,7 @@
 #include <span>
 
 #include "base/random.h"
-#include "collection/run.h"
+#include "collection/entries.h"
 #include "tessera/tessera.h"
 #include "words/args.h"
 #include "words/refusal.h"
@@ -45,18 +46,21 @@ class Holder {
     bool keeps_expiry = true;
   };
 
-  Holder(bool present, uint32_t type, Bytes value) : present_(present), type_(type), value_(value) {}
+  Holder(bool present, uint32_t type, Bytes value, Shelf shelf)
+      : present_(present), type_(type), value_(value), shelf_(shelf) {}
 
   bool holds(tessera_type type) const { return present_ && type_ == type; }
-  // An absent key gives an empty run. Throws a Refusal if it has another type.
-  Run open(tessera_type type) const {
+  // An absent key has no entries. Throws a Refusal if it has another type.
+  Entries open(tessera_type type) const {
     if (present_ && type_ != type) throw Refusal(kWrongType);
-    return present_ ? Run(value_) : Run();
+    return {type, present_ ? value_ : Bytes(), shelf_};
   }
-  // These may throw, so they come before the reply.
-  void store(tessera_type type, Editor editor) { change = {type, std::move(editor).finish()}; }
-  void overwrite(tessera_type type, Editor editor) {
-    std::string head = std::move(editor).finish();
+  // It may throw, so it comes before the reply.
+  void store(Editor& editor) {
+    if (editor.has_changes()) change = {editor.type(), std::move(editor).finish()};
+  }
+  void overwrite(tessera_type type, WholeHead& entries) {
+    std::string head = std::move(entries).finish();
     if (present_ || !head.empty()) change = {type, std::move(head), false};
   }
 
@@ -66,6 +70,7 @@ class Holder {
   bool present_;
   uint32_t type_;
   Bytes value_;
+  Shelf shelf_;
 };
 
 struct Call {

@@ -1,12 +1,21 @@
 #include "collection/common.h"
 
 #include <charconv>
+#include <set>
 
 namespace tessera::collection {
 namespace {
 
 // Draws that may repeat are not bounded by the collection's size.
 constexpr int64_t kMostDraws = 1'000'000;
+// A scan's COUNT is a hint.
+constexpr int64_t kLeastScanned = 256;
+constexpr int64_t kMostScanned = 65'536;
+
+// A command that runs again on a slightly other size then needs the pages that it has just had fetched.
+size_t position_below(size_t size, Random& random) {
+  return static_cast<size_t>((static_cast<__uint128_t>(random.next()) * size) >> 64);
+}
 
 }  // namespace
 
@@ -46,9 +55,23 @@ PopOfMany pop_of_many(const Call& call, Bytes front, Bytes back) {
   return {is(options[0], front), count};
 }
 
-Span end_of(Run run, bool front, size_t count) {
-  count = std::min(count, run.size());
-  return front ? Span{0, count} : Span{run.size() - count, run.size()};
+Span end_of(const Entries& entries, bool front, size_t count) {
+  count = std::min(count, entries.size());
+  return front ? Span{0, count} : Span{entries.size() - count, entries.size()};
+}
+
+EntryList pop_from(Holder& key, const Entries& entries, bool front, size_t count) {
+  const Span span = end_of(entries, front, count);
+  remove_span(key, entries, span);
+  EntryList popped = entries.slice(span);
+  if (!front) std::ranges::reverse(popped);
+  return popped;
+}
+
+void remove_span(Holder& key, const Entries& entries, Span span) {
+  Editor editor(entries);
+  editor.drop(span);
+  key.store(editor);
 }
 
 size_t limit_of_count(Args options) {
@@ -60,33 +83,38 @@ size_t limit_of_count(Args options) {
   return limit == 0 ? SIZE_MAX : limit;
 }
 
-std::vector<Bytes> sorted(std::vector<Bytes> names) {
+EntryList listed(Args words) {
+  EntryList all(words.size());
+  for (size_t i = 0; i < words.size(); ++i) all[i] = words[i];
+  return all;
+}
+
+EntryList sorted(EntryList names) {
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   return names;
 }
 
-std::vector<Bytes> sorted(Args names) {
-  std::vector<Bytes> all(names.size());
-  for (size_t i = 0; i < names.size(); ++i) all[i] = names[i];
-  return sorted(std::move(all));
-}
-
-void remove_names(const Call& call, tessera_type type, NameOf name_of) {
-  const Run run = call.key().open(type);
-  Editor editor(run);
+void remove_names(const Call& call, tessera_type type) {
+  const Entries entries = call.key().open(type);
+  Editor editor(entries);
   size_t removed = 0;
-  for (const Bytes name : sorted(call.args.from(1))) {
-    const auto [position, found] = find_name(run, name_of, name);
-    if (found) editor.drop({position, position + 1});
-    removed += found ? 1 : 0;
+  for (const std::optional<Bytes>& entry : entries.find(sorted(listed(call.args.from(1))))) {
+    if (entry) editor.remove(*entry);
+    removed += entry ? 1 : 0;
   }
-  if (removed > 0) call.key().store(type, std::move(editor));
+  call.key().store(editor);
   call.reply.count(removed);
 }
 
 std::vector<size_t> draw(size_t count, size_t size, Random& random) {
-  if (count == 1 && size > 0) return {random.below(size)};
+  if (std::min(count, size) > kMostDraws)
+    throw Lack("ERR value is out of range: at most 1000000 entries may be drawn");
+  if (count < size / 8) {
+    std::set<size_t> drawn;
+    while (drawn.size() < count) drawn.insert(position_below(size, random));
+    return {drawn.begin(), drawn.end()};
+  }
   std::vector<size_t> positions;
   for (size_t position = 0; position < size && positions.size() < count; ++position) {
     if (random.below(size - position) < count - positions.size()) positions.push_back(position);
@@ -97,26 +125,28 @@ std::vector<size_t> draw(size_t count, size_t size, Random& random) {
 void reply_at_random(const Call& call, const Showing& showing) {
   const auto& [args, keys, reply, random] = call;
   if (args.size() == 1) {
-    const Run run = call.key().open(showing.type);
-    return run.empty() ? reply.null() : reply.bulk(showing.name_of(run[random.below(run.size())]));
+    const Entries entries = call.key().open(showing.type);
+    if (entries.empty()) return reply.null();
+    return reply.bulk(name_of(showing.type, entries[position_below(entries.size(), random)]));
   }
   if (args.size() > 2 && showing.with_values.empty()) throw Refusal(kSyntaxError);
   const int64_t count = integer_argument(args[1]);
   const bool with_values = args.size() == 3 && is(args[2], showing.with_values);
   if (args.size() > 2 && !with_values) throw Refusal(kSyntaxError);
   if (count < -kMostDraws) throw Lack("ERR value is out of range: at most 1000000 draws may repeat");
-  const Run run = call.key().open(showing.type);
-  std::vector<size_t> positions = draw(std::max<int64_t>(count, 0), run.size(), random);
+  const Entries entries = call.key().open(showing.type);
+  std::vector<size_t> positions = draw(std::max<int64_t>(count, 0), entries.size(), random);
+  for (int64_t left = count; left < 0 && !entries.empty(); ++left)
+    positions.push_back(position_below(entries.size(), random));
+  const EntryList drawn = entries.pick(positions);
   size_t bytes = 0;
-  for (int64_t left = count; left < 0 && !run.empty(); ++left) {
-    bytes += run[positions.emplace_back(random.below(run.size()))].size();
-    if (bytes > kMaxReplyBytes) throw Lack(kReplyTooLarge);
-  }
-  with_values ? reply.pairs(positions.size()) : reply.array(positions.size());
-  for (const size_t position : positions) {
+  for (const Bytes entry : drawn) bytes += entry.size();
+  if (bytes > kMaxReplyBytes) throw Lack(kReplyTooLarge);
+  with_values ? reply.pairs(drawn.size()) : reply.array(drawn.size());
+  for (const Bytes entry : drawn) {
     if (with_values) reply.pair();
-    reply.bulk(showing.name_of(run[position]));
-    if (with_values) showing.reply_with_value(run[position], reply);
+    reply.bulk(name_of(showing.type, entry));
+    if (with_values) showing.reply_with_value(entry, reply);
   }
 }
 
@@ -125,10 +155,11 @@ void scan(const Call& call, const Showing& showing) {
   uint64_t cursor = 0;
   const auto [stop, error] = std::from_chars(args[1].begin(), args[1].end(), cursor);
   if (error != std::errc{} || stop != args[1].end()) throw Refusal("ERR invalid cursor");
-  const Run run = call.key().open(showing.type);
+  const Entries entries = call.key().open(showing.type);
+  int64_t count = 0;
   Bytes pattern = "*";
   bool with_values = showing.reply_with_text != nullptr;
-  for (size_t i = 2; i < args.size() && !run.empty(); ++i) {
+  for (size_t i = 2; i < args.size() && !entries.empty(); ++i) {
     const bool has_operand = i + 1 < args.size();
     if (has_operand && is(args[i], "match")) {
       pattern = pattern_argument(args[++i]);
@@ -137,18 +168,18 @@ void scan(const Call& call, const Showing& showing) {
     } else if (!has_operand || !is(args[i], "count") || integer_argument(args[i + 1]) < 1) {
       throw Refusal(kSyntaxError);
     } else {
-      ++i;
+      count = integer_argument(args[++i]);
     }
   }
   std::vector<Bytes> matches;
-  for (size_t position = 0; position < run.size(); ++position) {
-    if (glob_matches(pattern, showing.name_of(run[position]))) matches.push_back(run[position]);
+  for (const Bytes entry : entries.scan(cursor, std::clamp(count, kLeastScanned, kMostScanned))) {
+    if (glob_matches(pattern, name_of(showing.type, entry))) matches.push_back(entry);
   }
   reply.array(2);
-  reply.bulk("0");
+  reply.bulk(std::to_string(cursor));
   reply.array(matches.size() * (with_values ? 2 : 1));
   for (const Bytes entry : matches) {
-    reply.bulk(showing.name_of(entry));
+    reply.bulk(name_of(showing.type, entry));
     if (with_values) showing.reply_with_text(entry, reply);
   }
 }

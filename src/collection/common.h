@@ -31,29 +31,19 @@ struct PopOfMany {
 };
 PopOfMany pop_of_many(const Call& call, Bytes front, Bytes back);
 // So many entries at one end, or all.
-Span end_of(Run run, bool front, size_t count);
+Span end_of(const Entries& entries, bool front, size_t count);
+// Removes them, and returns them from that end inwards.
+EntryList pop_from(Holder& key, const Entries& entries, bool front, size_t count);
+void remove_span(Holder& key, const Entries& entries, Span span);
 
 // The LIMIT of SINTERCARD and ZINTERCARD.
 size_t limit_of_count(Args options);
 
-// ---- Entries that are sorted by name, as in a hash or a set ----
+// ---- Fields and members ----
 
-using NameOf = Bytes (*)(Bytes entry);
-
-struct Place {
-  size_t position;
-  bool found;
-};
-inline Place find_name(Run run, NameOf name_of, Bytes name) {
-  const size_t position = run.count_leading([&](Bytes entry) { return name_of(entry) < name; });
-  return {position, position < run.size() && name_of(run[position]) == name};
-}
-
+EntryList listed(Args words);
 // Sorted, and each once.
-std::vector<Bytes> sorted(std::vector<Bytes> names);
-std::vector<Bytes> sorted(Args names);
-// HDEL and SREM.
-void remove_names(const Call& call, tessera_type type, NameOf name_of);
+EntryList sorted(EntryList names);
 
 // ---- Whole commands ----
 
@@ -62,13 +52,15 @@ void count_entries(const Call& call) {
   call.reply.count(call.key().open(Type).size());
 }
 
+// HDEL, SREM and ZREM.
+void remove_names(const Call& call, tessera_type type);
+
 // So many different positions, or all, in their order.
 std::vector<size_t> draw(size_t count, size_t size, Random& random);
 
 // How a type shows its entries.
 struct Showing {
   tessera_type type;
-  NameOf name_of;
   void (*reply_with_value)(Bytes entry, Sink& reply) = nullptr;  // Null for a set.
   void (*reply_with_text)(Bytes entry, Sink& reply) = nullptr;   // The same, as a scan gives it.
   Bytes with_values;  // The options that ask for that, and against.
@@ -76,7 +68,8 @@ struct Showing {
 };
 // HRANDFIELD, SRANDMEMBER and ZRANDMEMBER.
 void reply_at_random(const Call& call, const Showing& showing);
-// HSCAN, SSCAN and ZSCAN. The first page has everything, as it has in Redis for a small collection.
+// HSCAN, SSCAN and ZSCAN. A whole head gives everything in the first page, as a small collection does in
+// Redis.
 void scan(const Call& call, const Showing& showing);
 
 }  // namespace tessera::collection

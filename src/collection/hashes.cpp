@@ -1,5 +1,4 @@
-// The commands on hashes. An entry is a field's length in 4 bytes, the field and its value. They are sorted
-// by field.
+// The commands on hashes.
 #include <array>
 #include <cmath>
 
@@ -8,48 +7,48 @@
 namespace tessera::collection {
 namespace {
 
-using Length = uint32_t;
-
-Bytes field_of(Bytes entry) {
-  return entry.size() < sizeof(Length) ? entry : entry.substr(sizeof(Length), load<Length>(entry.data()));
-}
-Bytes value_of(Bytes entry) { return {field_of(entry).end(), entry.end()}; }
-
-std::optional<Bytes> look_up(Run run, Bytes field) {
-  const auto [position, found] = find_name(run, field_of, field);
-  return found ? std::optional(value_of(run[position])) : std::nullopt;
+void put(Editor& editor, Bytes field, Bytes value, std::optional<Bytes> old) {
+  editor.put({bytes_of(static_cast<FieldLength>(field.size())), field, value}, old);
 }
 
-// Fields must come in their order. Returns whether this one is new.
-bool put(Run run, Editor& editor, Bytes field, Bytes value) {
-  const auto [position, found] = find_name(run, field_of, field);
-  const auto length = static_cast<Length>(field.size());
-  if (found) editor.drop({position, position + 1});
-  editor.insert(position, {bytes_of(length), field, value});
-  return !found;
-}
+// The field that a command names first.
+class Field {
+ public:
+  explicit Field(const Call& call)
+      : call_(call), hash_(call.key().open(TESSERA_HASH)), entry_(hash_.find(call.args[1])) {}
 
-void put_one(const Call& call, Run run, Bytes value) {
-  Editor editor(run);
-  put(run, editor, call.args[1], value);
-  call.key().store(TESSERA_HASH, std::move(editor));
-}
+  bool exists() const { return entry_.has_value(); }
+  Bytes value_or(Bytes absent) const { return entry_ ? value_of(*entry_) : absent; }
+  void set(Bytes value) const {
+    Editor editor(hash_);
+    put(editor, call_.args[1], value, entry_);
+    call_.key().store(editor);
+  }
+
+ private:
+  const Call& call_;
+  Entries hash_;
+  std::optional<Bytes> entry_;
+};
 
 size_t put_all(const Call& call, Bytes name) {
   const Args args = call.args;
   if (args.size() % 2 == 0) throw wrong_arity(name);
-  const Run run = call.key().open(TESSERA_HASH);
-  std::vector<std::pair<Bytes, size_t>> fields;
-  for (size_t i = 1; i < args.size(); i += 2) fields.emplace_back(args[i], i + 1);
-  std::ranges::sort(fields);
-  Editor editor(run);
+  const Entries hash = call.key().open(TESSERA_HASH);
+  boost::container::small_vector<std::pair<Bytes, size_t>, 4> given;
+  for (size_t i = 1; i < args.size(); i += 2) given.emplace_back(args[i], i + 1);
+  std::ranges::sort(given);
+  EntryList fields;
+  for (const auto& [field, value_at] : given) fields.push_back(field);
+  const Findings old = hash.find(fields);
+  Editor editor(hash);
   size_t added = 0;
   for (size_t i = 0; i < fields.size(); ++i) {
-    const auto [field, value_at] = fields[i];
-    const bool comes_again = i + 1 < fields.size() && fields[i + 1].first == field;
-    if (!comes_again && put(run, editor, field, args[value_at])) ++added;
+    if (i + 1 < fields.size() && fields[i + 1] == fields[i]) continue;
+    put(editor, fields[i], args[given[i].second], old[i]);
+    added += old[i] ? 0 : 1;
   }
-  call.key().store(TESSERA_HASH, std::move(editor));
+  call.key().store(editor);
   return added;
 }
 
@@ -61,21 +60,20 @@ void hmset(const Call& call) {
 }
 
 void hsetnx(const Call& call) {
-  const Run run = call.key().open(TESSERA_HASH);
-  const bool is_new = !look_up(run, call.args[1]);
-  if (is_new) put_one(call, run, call.args[2]);
-  call.reply.integer(is_new ? 1 : 0);
+  const Field field(call);
+  if (!field.exists()) field.set(call.args[2]);
+  call.reply.integer(field.exists() ? 0 : 1);
 }
 
 void hincrby(const Call& call) {
   const int64_t delta = integer_argument(call.args[2]);
-  const Run run = call.key().open(TESSERA_HASH);
-  const std::optional<int64_t> current = parse_integer(look_up(run, call.args[1]).value_or("0"));
+  const Field field(call);
+  const std::optional<int64_t> current = parse_integer(field.value_or("0"));
   if (!current) throw Refusal("ERR hash value is not an integer");
   int64_t sum = 0;
   if (__builtin_add_overflow(*current, delta, &sum))
     throw Refusal("ERR increment or decrement would overflow");
-  put_one(call, run, std::to_string(sum));
+  field.set(std::to_string(sum));
   call.reply.integer(sum);
 }
 
@@ -83,52 +81,40 @@ void hincrbyfloat(const Call& call) {
   const std::optional<long double> delta = parse_float(call.args[2]);
   if (!delta) throw Refusal(kNoFloat);
   if (std::isinf(*delta)) throw Refusal("ERR value is NaN or Infinity");
-  const Run run = call.key().open(TESSERA_HASH);
-  const std::optional<long double> current = parse_float(look_up(run, call.args[1]).value_or("0"));
+  const Field field(call);
+  const std::optional<long double> current = parse_float(field.value_or("0"));
   if (!current) throw Refusal("ERR hash value is not a float");
   if (!std::isfinite(*current + *delta)) throw Refusal("ERR increment would produce NaN or Infinity");
   const std::string sum = format_float(*current + *delta);
-  put_one(call, run, sum);
+  field.set(sum);
   call.reply.bulk(sum);
 }
 
-void hdel(const Call& call) { remove_names(call, TESSERA_HASH, field_of); }
+void hdel(const Call& call) { remove_names(call, TESSERA_HASH); }
 
-void reply_with_values(const Call& call, Run run) {
-  for (size_t i = 1; i < call.args.size(); ++i) {
-    const std::optional<Bytes> value = look_up(run, call.args[i]);
-    value ? call.reply.bulk(*value) : call.reply.null();
-  }
+template <bool Several>
+void hget(const Call& call) {
+  const Findings found = call.key().open(TESSERA_HASH).find(listed(call.args.from(1)));
+  if (Several) call.reply.array(found.size());
+  for (const std::optional<Bytes>& entry : found)
+    entry ? call.reply.bulk(value_of(*entry)) : call.reply.null();
 }
 
-void hget(const Call& call) { reply_with_values(call, call.key().open(TESSERA_HASH)); }
-
-void hmget(const Call& call) {
-  const Run run = call.key().open(TESSERA_HASH);
-  call.reply.array(call.args.size() - 1);
-  reply_with_values(call, run);
-}
-
-void hexists(const Call& call) {
-  call.reply.integer(look_up(call.key().open(TESSERA_HASH), call.args[1]) ? 1 : 0);
-}
-
-void hstrlen(const Call& call) {
-  call.reply.count(look_up(call.key().open(TESSERA_HASH), call.args[1]).value_or("").size());
-}
+void hexists(const Call& call) { call.reply.integer(Field(call).exists() ? 1 : 0); }
+void hstrlen(const Call& call) { call.reply.count(Field(call).value_or("").size()); }
 
 template <bool Fields, bool Values>
 void list(const Call& call) {
-  const Run run = call.key().open(TESSERA_HASH);
-  Fields&& Values ? call.reply.map(run.size()) : call.reply.array(run.size());
-  for (size_t position = 0; position < run.size(); ++position) {
-    if (Fields) call.reply.bulk(field_of(run[position]));
-    if (Values) call.reply.bulk(value_of(run[position]));
+  const EntryList entries = call.key().open(TESSERA_HASH).all();
+  Fields&& Values ? call.reply.map(entries.size()) : call.reply.array(entries.size());
+  for (const Bytes entry : entries) {
+    if (Fields) call.reply.bulk(field_of(entry));
+    if (Values) call.reply.bulk(value_of(entry));
   }
 }
 
 void show_value(Bytes entry, Sink& reply) { reply.bulk(value_of(entry)); }
-constexpr Showing kShowing{TESSERA_HASH, field_of, show_value, show_value, "withvalues", "novalues"};
+constexpr Showing kShowing{TESSERA_HASH, show_value, show_value, "withvalues", "novalues"};
 
 constexpr auto kCommands = std::to_array<Command>({
     {"hset", -4, hset, kWrites},
@@ -137,8 +123,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"hincrby", 4, hincrby, kAccumulates},
     {"hincrbyfloat", 4, hincrbyfloat, kAccumulates},
     {"hdel", -3, hdel, kWrites},
-    {"hget", 3, hget},
-    {"hmget", -3, hmget},
+    {"hget", 3, hget<false>},
+    {"hmget", -3, hget<true>},
     {"hexists", 3, hexists},
     {"hstrlen", 3, hstrlen},
     {"hlen", 2, count_entries<TESSERA_HASH>},

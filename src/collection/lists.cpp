@@ -1,4 +1,4 @@
-// The commands on lists. An entry is an element, and they lie from left to right.
+// The commands on lists.
 #include <array>
 
 #include "collection/common.h"
@@ -11,71 +11,61 @@ bool is_left(Bytes side) {
   return is(side, "left");
 }
 
-std::optional<size_t> position_at(Run run, Bytes word) {
+std::optional<size_t> position_at(const Entries& list, Bytes word) {
   const int64_t index = integer_argument(word);
-  const Span span = between(index, index, run.size());
+  const Span span = between(index, index, list.size());
   return span.size() == 1 ? std::optional(span.first) : std::nullopt;
 }
 
 template <bool Left, bool Creates>
 void push(const Call& call) {
-  const Run run = call.key().open(TESSERA_LIST);
-  if (run.empty() && !Creates) return call.reply.integer(0);
+  const Entries list = call.key().open(TESSERA_LIST);
+  if (list.empty() && !Creates) return call.reply.integer(0);
   const Args elements = call.args.from(1);
-  Editor editor(run);
-  for (size_t i = 0; i < elements.size(); ++i)
-    editor.insert(Left ? 0 : run.size(), {elements[Left ? elements.size() - 1 - i : i]});
-  call.key().store(TESSERA_LIST, std::move(editor));
-  call.reply.count(run.size() + elements.size());
+  Editor editor(list);
+  for (size_t i = 0; i < elements.size(); ++i) editor.push(Left, elements[i]);
+  call.key().store(editor);
+  call.reply.count(list.size() + elements.size());
 }
 
-void remove(Holder& key, Run run, Span span) {
-  Editor editor(run);
-  editor.drop(span);
-  if (span.size() > 0) key.store(TESSERA_LIST, std::move(editor));
-}
-
-void reply_with(Run run, Span span, bool forwards, Sink& reply) {
-  reply.array(span.size());
-  for (size_t i = 0; i < span.size(); ++i) reply.bulk(run[forwards ? span.first + i : span.end - 1 - i]);
+void reply_with(const EntryList& elements, Sink& reply) {
+  reply.array(elements.size());
+  for (const Bytes element : elements) reply.bulk(element);
 }
 
 template <bool Left>
 void pop(const Call& call) {
   if (call.args.size() > 2) throw wrong_arity(Left ? "lpop" : "rpop");
   const std::optional<size_t> count = pop_count(call.args);
-  const Run run = call.key().open(TESSERA_LIST);
-  if (run.empty()) return count ? call.reply.null_array() : call.reply.null();
-  const Span span = end_of(run, Left, count.value_or(1));
-  remove(call.key(), run, span);
-  count ? reply_with(run, span, Left, call.reply) : call.reply.bulk(run[span.first]);
+  const Entries list = call.key().open(TESSERA_LIST);
+  if (list.empty()) return count ? call.reply.null_array() : call.reply.null();
+  const EntryList popped = pop_from(call.key(), list, Left, count.value_or(1));
+  count ? reply_with(popped, call.reply) : call.reply.bulk(popped.front());
 }
 
 void lmpop(const Call& call) {
   const auto [left, count] = pop_of_many(call, "left", "right");
   for (size_t i = 0; i < call.keys.size(); ++i) {
-    const Run run = call.keys[i].open(TESSERA_LIST);
-    if (run.empty()) continue;
-    const Span span = end_of(run, left, count);
-    remove(call.keys[i], run, span);
+    const Entries list = call.keys[i].open(TESSERA_LIST);
+    if (list.empty()) continue;
+    const EntryList popped = pop_from(call.keys[i], list, left, count);
     call.reply.array(2);
     call.reply.bulk(call.args[1 + i]);
-    return reply_with(run, span, left, call.reply);
+    return reply_with(popped, call.reply);
   }
   call.reply.null_array();
 }
 
 void move_one(const Call& call, bool from_left, bool to_left) {
-  const Run source = call.key().open(TESSERA_LIST);
+  const Entries source = call.key().open(TESSERA_LIST);
   if (source.empty()) return call.reply.null();
-  const Run target = call.target().open(TESSERA_LIST);
+  const Entries target = call.target().open(TESSERA_LIST);
   const Span taken = end_of(source, from_left, 1);
   const Bytes element = source[taken.first];
   Editor editor(target);
-  if (to_left) editor.insert(0, {element});
-  call.args[0] == call.args[1] ? editor.drop(taken) : remove(call.key(), source, taken);
-  if (!to_left) editor.insert(target.size(), {element});
-  call.target().store(TESSERA_LIST, std::move(editor));
+  call.args[0] == call.args[1] ? editor.drop(taken) : remove_span(call.key(), source, taken);
+  editor.push(to_left, element);
+  call.target().store(editor);
   call.reply.bulk(element);
 }
 
@@ -83,40 +73,40 @@ void lmove(const Call& call) { move_one(call, is_left(call.args[2]), is_left(cal
 void rpoplpush(const Call& call) { move_one(call, false, true); }
 
 void lindex(const Call& call) {
-  const Run run = call.key().open(TESSERA_LIST);
-  const std::optional<size_t> position = run.empty() ? std::nullopt : position_at(run, call.args[1]);
-  position ? call.reply.bulk(run[*position]) : call.reply.null();
+  const Entries list = call.key().open(TESSERA_LIST);
+  const std::optional<size_t> position = list.empty() ? std::nullopt : position_at(list, call.args[1]);
+  position ? call.reply.bulk(list[*position]) : call.reply.null();
 }
 
 void lset(const Call& call) {
-  const Run run = call.key().open(TESSERA_LIST);
-  if (run.empty()) throw Refusal("ERR no such key");
-  const std::optional<size_t> position = position_at(run, call.args[1]);
+  const Entries list = call.key().open(TESSERA_LIST);
+  if (list.empty()) throw Refusal("ERR no such key");
+  const std::optional<size_t> position = position_at(list, call.args[1]);
   if (!position) throw Refusal("ERR index out of range");
-  Editor editor(run);
-  editor.replace(*position, {call.args[2]});
-  call.key().store(TESSERA_LIST, std::move(editor));
+  Editor editor(list);
+  editor.replace(*position, call.args[2]);
+  call.key().store(editor);
   call.reply.ok();
 }
 
-std::pair<Run, Span> open_range(const Call& call) {
+std::pair<Entries, Span> open_range(const Call& call) {
   const int64_t first = integer_argument(call.args[1]);
   const int64_t last = integer_argument(call.args[2]);
-  const Run run = call.key().open(TESSERA_LIST);
-  return {run, between(first, last, run.size())};
+  const Entries list = call.key().open(TESSERA_LIST);
+  return {list, between(first, last, list.size())};
 }
 
 void lrange(const Call& call) {
-  const auto [run, span] = open_range(call);
-  reply_with(run, span, true, call.reply);
+  const auto [list, span] = open_range(call);
+  reply_with(list.slice(span), call.reply);
 }
 
 void ltrim(const Call& call) {
-  const auto [run, kept] = open_range(call);
-  Editor editor(run);
+  const auto [list, kept] = open_range(call);
+  Editor editor(list);
   editor.drop({0, kept.first});
-  editor.drop({kept.end, run.size()});
-  if (!run.empty()) call.key().store(TESSERA_LIST, std::move(editor));
+  editor.drop({kept.end, list.size()});
+  call.key().store(editor);
   call.reply.ok();
 }
 
@@ -126,11 +116,19 @@ struct Search {
   size_t most = SIZE_MAX;
   size_t reach = SIZE_MAX;
 
-  std::vector<size_t> positions_of(Bytes element, Run run) const {
+  // It takes ever longer slices, so that an early match needs few pages and a late one few fetches.
+  std::vector<size_t> positions_of(Bytes element, const Entries& list) const {
+    constexpr size_t kFirstSlice = 64;
     std::vector<size_t> positions;
-    for (size_t i = 0, seen = 0; i < std::min(run.size(), reach) && positions.size() < most; ++i) {
-      const size_t position = forwards ? i : run.size() - 1 - i;
-      if (run[position] == element && seen++ >= skipped) positions.push_back(position);
+    const size_t size = list.size();
+    for (size_t i = 0, seen = 0; i < std::min(size, reach) && positions.size() < most;) {
+      const size_t end = std::min({size, reach, (4 * i) + kFirstSlice});
+      const Span span = forwards ? Span{i, end} : Span{size - end, size - i};
+      const EntryList elements = list.slice(span);
+      for (; i < end && positions.size() < most; ++i) {
+        const size_t position = forwards ? i : size - 1 - i;
+        if (elements[position - span.first] == element && seen++ >= skipped) positions.push_back(position);
+      }
     }
     return positions;
   }
@@ -141,26 +139,26 @@ size_t unless_zero(size_t limit) { return limit == 0 ? SIZE_MAX : limit; }
 
 void lrem(const Call& call) {
   const int64_t count = integer_argument(call.args[1]);
-  const Run run = call.key().open(TESSERA_LIST);
+  const Entries list = call.key().open(TESSERA_LIST);
   std::vector<size_t> positions =
-      Search{.forwards = count >= 0, .most = unless_zero(magnitude(count))}.positions_of(call.args[2], run);
+      Search{.forwards = count >= 0, .most = unless_zero(magnitude(count))}.positions_of(call.args[2], list);
   std::ranges::sort(positions);
-  Editor editor(run);
+  Editor editor(list);
   for (const size_t position : positions) editor.drop({position, position + 1});
-  if (!positions.empty()) call.key().store(TESSERA_LIST, std::move(editor));
+  call.key().store(editor);
   call.reply.count(positions.size());
 }
 
 void linsert(const Call& call) {
   const bool after = is(call.args[1], "after");
   if (!after && !is(call.args[1], "before")) throw Refusal(kSyntaxError);
-  const Run run = call.key().open(TESSERA_LIST);
-  const std::vector<size_t> pivots = Search{.most = 1}.positions_of(call.args[2], run);
-  if (pivots.empty()) return call.reply.integer(run.empty() ? 0 : -1);
-  Editor editor(run);
-  editor.insert(pivots.front() + (after ? 1 : 0), {call.args[3]});
-  call.key().store(TESSERA_LIST, std::move(editor));
-  call.reply.count(run.size() + 1);
+  const Entries list = call.key().open(TESSERA_LIST);
+  const std::vector<size_t> pivots = Search{.most = 1}.positions_of(call.args[2], list);
+  if (pivots.empty()) return call.reply.integer(list.empty() ? 0 : -1);
+  Editor editor(list);
+  editor.insert(pivots.front() + (after ? 1 : 0), call.args[3]);
+  call.key().store(editor);
+  call.reply.count(list.size() + 1);
 }
 
 void lpos(const Call& call) {

@@ -2,7 +2,7 @@
 //
 //   the entries, end to end | where each ends 4 | their count 4
 //
-// A head that holds its collection whole is a zero byte and a run. See "Collections" in docs/formats.md.
+// Heads and pages are made of runs. See "Collections" in docs/formats.md.
 #pragma once
 
 #include <algorithm>
@@ -15,9 +15,6 @@
 
 namespace tessera::collection {
 
-// Each change rewrites the head, so this bounds a command's time. Two fit a transaction's record with ease.
-constexpr size_t kMaxHeadBytes = kMiB;
-
 // The positions from `first` up to, but without, `end`.
 struct Span {
   size_t first = 0;
@@ -26,26 +23,29 @@ struct Span {
   size_t size() const { return end - first; }
 };
 
-// It points at the head.
+// Throws the Lack that answers bytes which this release cannot read.
+[[noreturn]] void refuse_form();
+
+// The first of the positions below `size` for which the test fails. It must hold for all before that one.
+size_t count_leading(size_t size, auto test) {
+  const auto positions = std::views::iota(size_t{0}, size);
+  return std::ranges::partition_point(positions, test) - positions.begin();
+}
+
+// It points at its bytes.
 class Run {
  public:
   Run() = default;
-  // Throws a Refusal unless the head has such a form.
-  explicit Run(Bytes head);
+  // Throws a Refusal unless the bytes have that form.
+  explicit Run(Bytes stored);
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
+  size_t stored_bytes() const { return start(size_) + ((size_ + 1) * sizeof(uint32_t)); }
   Bytes operator[](size_t position) const { return bytes({position, position + 1}); }
   Bytes bytes(Span span) const { return {entries_ + start(span.first), entries_ + start(span.end)}; }
   uint32_t start(size_t position) const { return position == 0 ? 0 : end(position - 1); }
   uint32_t end(size_t position) const { return load<uint32_t>(ends_ + (position * sizeof(uint32_t))); }
-
-  // Of the entries for which the test holds, which must come before all others.
-  size_t count_leading(auto test) const {
-    const auto positions = std::views::iota(uint32_t{0}, size_);
-    return std::ranges::partition_point(positions, [&](size_t at) { return test((*this)[at]); }) -
-           positions.begin();
-  }
 
  private:
   const char* entries_ = "";
@@ -53,27 +53,30 @@ class Run {
   uint32_t size_ = 0;
 };
 
-// Makes a new head from a run, in one pass from its first entry to its last. It throws a Lack as soon as that
-// would be too large.
-class Editor {
+// Appends a new run to a string. It makes it from an old one, in one pass from its first entry to its last.
+class RunWriter {
  public:
-  explicit Editor(Run old = {});
+  explicit RunWriter(std::string& out, Run old = {});
 
   // These keep the old entries that lie before their place.
   void drop(Span span);
   void insert(size_t position, std::initializer_list<Bytes> parts);
-  void replace(size_t position, std::initializer_list<Bytes> parts);
+  // Behind all that it has so far.
+  void add(std::initializer_list<Bytes> parts) { insert(0, parts); }
 
-  // The head, or nothing if no entry is left.
-  std::string finish() &&;
+  // Of the whole string, if it ended here.
+  size_t bytes() const { return out_.size() + ((ends_.size() + 1) * sizeof(uint32_t)); }
+  size_t size() const { return ends_.size(); }
+  // Returns the number of entries.
+  size_t finish();
 
  private:
   void keep_until(size_t position);
-  void check_room(size_t bytes, size_t entries) const;
 
+  std::string& out_;
+  size_t origin_;
   Run old_;
   size_t next_ = 0;  // Of the old entries.
-  std::string head_;
   std::vector<uint32_t> ends_;
 };
 

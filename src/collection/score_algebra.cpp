@@ -13,19 +13,29 @@ enum class Aggregate : uint8_t { kSum, kMin, kMax };
 
 double or_zero(double score) { return std::isnan(score) ? 0 : score; }
 
-struct Source {
-  Run run;
-  bool has_scores;
+struct Source {  // NOLINT(bugprone-exception-escape): see PagedHead.
+  Entries set;
   double weight = 1;
 
-  std::vector<Scored> by_member() const {
-    std::vector<Scored> entries(run.size());
-    for (size_t i = 0; i < run.size(); ++i) {
-      entries[i] = has_scores ? scored(run[i]) : Scored{1, run[i]};
+  std::vector<Scored> by_member(const EntryList& some) const {
+    std::vector<Scored> entries(some.size());
+    for (size_t i = 0; i < some.size(); ++i) {
+      entries[i] = set.type() == TESSERA_SORTED_SET ? scored(some[i]) : Scored{1, some[i]};
       entries[i].score = or_zero(entries[i].score * weight);
     }
-    if (has_scores) std::ranges::sort(entries, {}, &Scored::member);
+    std::ranges::sort(entries, {}, &Scored::member);
     return entries;
+  }
+  std::vector<Scored> all() const { return by_member(set.all()); }
+  // So a few friends are ranked without reading a board of millions.
+  std::vector<Scored> among(std::span<const Scored> others) const {
+    EntryList members;
+    for (const Scored& other : others) members.push_back(other.member);
+    EntryList found;
+    for (const std::optional<Bytes>& entry : set.find(members)) {
+      if (entry) found.push_back(*entry);
+    }
+    return by_member(found);
   }
 };
 
@@ -84,7 +94,7 @@ void combine(const Call& call, Algebra algebra, Result result) {
   Terms terms;
   for (const Holder& key : call.keys.first(count)) {
     const bool is_set = key.holds(TESSERA_SET);
-    terms.sources.push_back({key.open(is_set ? TESSERA_SET : TESSERA_SORTED_SET), !is_set});
+    terms.sources.push_back({key.open(is_set ? TESSERA_SET : TESSERA_SORTED_SET)});
   }
   const Args options = call.args.from(1 + call.keys.size());
   const size_t limit = result == Result::kCounted ? limit_of_count(options) : SIZE_MAX;
@@ -92,15 +102,17 @@ void combine(const Call& call, Algebra algebra, Result result) {
     terms.take(options, algebra != Algebra::kDifference, result == Result::kListed);
   // Sums round as in Redis, which begins with the smallest.
   if (algebra != Algebra::kDifference)
-    std::ranges::sort(terms.sources, {}, [](const Source& source) { return source.run.size(); });
-  std::vector<Scored> entries = terms.sources.front().by_member();
-  for (size_t i = 1; i < count; ++i) entries = terms.merge(algebra, entries, terms.sources[i].by_member());
+    std::ranges::sort(terms.sources, {}, [](const Source& source) { return source.set.size(); });
+  std::vector<Scored> entries = terms.sources.front().all();
+  for (const Source& source : std::span(terms.sources).subspan(1))
+    entries =
+        terms.merge(algebra, entries, algebra == Algebra::kUnion ? source.all() : source.among(entries));
   if (result != Result::kCounted) std::ranges::sort(entries, std::less());
 
   if (result == Result::kStored) {
-    Editor editor;
-    for (const Scored& entry : entries) insert(editor, 0, entry);
-    call.target().overwrite(TESSERA_SORTED_SET, std::move(editor));
+    WholeHead head;
+    for (const Scored& entry : entries) head.add({bytes_of(entry.score), entry.member});
+    call.target().overwrite(TESSERA_SORTED_SET, head);
   }
   if (result != Result::kListed) return call.reply.count(std::min(entries.size(), limit));
   terms.with_scores ? call.reply.pairs(entries.size()) : call.reply.array(entries.size());

@@ -10,27 +10,6 @@ double score_argument(Bytes word, const char* refusal) {
   return *score;
 }
 
-std::vector<size_t> ranks_of(std::span<const Bytes> members, Run run) {
-  std::vector<size_t> ranks(members.size(), kNoRank);
-  if (members.size() == 1) {
-    // Members tend to share their first bytes, so the last spares most comparisons.
-    const Bytes wanted = members.front();
-    for (size_t rank = 0; rank < run.size(); ++rank) {
-      const Bytes member = scored(run[rank]).member;
-      if (member.size() == wanted.size() && (wanted.empty() || member.back() == wanted.back()) &&
-          member == wanted)
-        return {rank};
-    }
-    return ranks;
-  }
-  for (size_t rank = 0; rank < run.size(); ++rank) {
-    const Bytes member = scored(run[rank]).member;
-    const auto found = std::ranges::lower_bound(members, member);
-    if (found != members.end() && *found == member) ranks[found - members.begin()] = rank;
-  }
-  return ranks;
-}
-
 Range::Range(By by, Bytes start, Bytes stop, bool reverse)
     : by_(by), reverse_(reverse), start_(parse(start)), stop_(parse(stop)) {}
 
@@ -51,25 +30,28 @@ Range::Bound Range::parse(Bytes word) const {
   return {.at = {.member = word.substr(1)}, .excluded = excluded};
 }
 
-size_t Range::count_before(Run run, const Bound& bound, bool through) const {
-  if (bound.beyond != 0) return bound.beyond < 0 ? 0 : run.size();
-  return run.count_leading([&](Bytes entry) {
-    const auto [score, member] = scored(entry);
-    const std::partial_ordering order =
-        by_ == By::kScore ? score <=> bound.at.score : member <=> bound.at.member;
-    return through ? std::is_lteq(order) : std::is_lt(order);
+size_t Range::count_before(const Entries& set, const Bound& bound, bool through) const {
+  if (bound.beyond != 0 || set.empty()) return bound.beyond < 0 ? 0 : set.size();
+  if (by_ == By::kScore) return set.count_before({number_of_score(bound.at.score) + (through ? 1 : 0)});
+  const double least = scored(set[0]).score;
+  if (least == scored(set[set.size() - 1]).score)
+    return set.count_before({number_of_score(least), bound.at.member}, through);
+  // Redis leaves this case open. The answer is right if the members happen to rise with their scores.
+  return count_leading(set.size(), [&](size_t rank) {
+    const Bytes member = scored(set[rank]).member;
+    return through ? member <= bound.at.member : member < bound.at.member;
   });
 }
 
-Span Range::in(Run run) const {
+Span Range::in(const Entries& set) const {
   if (by_ == By::kRank) {
-    const Span span = between(start_.rank, stop_.rank, run.size());
-    return reverse_ ? Span{run.size() - span.end, run.size() - span.first} : span;
+    const Span span = between(start_.rank, stop_.rank, set.size());
+    return reverse_ ? Span{set.size() - span.end, set.size() - span.first} : span;
   }
   const Bound& least = reverse_ ? stop_ : start_;
   const Bound& most = reverse_ ? start_ : stop_;
-  const size_t first = count_before(run, least, least.excluded);
-  return {first, std::max(first, count_before(run, most, !most.excluded))};
+  const size_t first = count_before(set, least, least.excluded);
+  return {first, std::max(first, count_before(set, most, !most.excluded))};
 }
 
 void reply_with_entry(const Scored& entry, bool with_score, Sink& reply) {
@@ -78,10 +60,9 @@ void reply_with_entry(const Scored& entry, bool with_score, Sink& reply) {
   if (with_score) reply.score(entry.score);
 }
 
-void reply_with_entries(Run run, Span span, bool reverse, bool with_scores, Sink& reply) {
-  with_scores ? reply.pairs(span.size()) : reply.array(span.size());
-  for (size_t i = 0; i < span.size(); ++i)
-    reply_with_entry(scored(run[reverse ? span.end - 1 - i : span.first + i]), with_scores, reply);
+void reply_with_entries(const EntryList& entries, bool with_scores, Sink& reply) {
+  with_scores ? reply.pairs(entries.size()) : reply.array(entries.size());
+  for (const Bytes entry : entries) reply_with_entry(scored(entry), with_scores, reply);
 }
 
 }  // namespace tessera::collection

@@ -1,4 +1,4 @@
-// The commands on sets. An entry is a member, and they are sorted.
+// The commands on sets.
 #include <array>
 
 #include "collection/common.h"
@@ -6,85 +6,84 @@
 namespace tessera::collection {
 namespace {
 
-Bytes member_of(Bytes entry) { return entry; }
-bool contains(Run run, Bytes member) { return find_name(run, member_of, member).found; }
-
 size_t add_members(Holder& key, Args members) {
-  const Run run = key.open(TESSERA_SET);
-  Editor editor(run);
-  size_t added = 0;
-  for (const Bytes member : sorted(members)) {
-    const auto [position, found] = find_name(run, member_of, member);
-    if (!found) editor.insert(position, {member});
-    added += found ? 0 : 1;
+  const Entries set = key.open(TESSERA_SET);
+  const EntryList names = sorted(listed(members));
+  const Findings old = set.find(names);
+  Editor editor(set);
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (!old[i]) editor.put({names[i]}, std::nullopt);
   }
-  if (added > 0) key.store(TESSERA_SET, std::move(editor));
-  return added;
+  key.store(editor);
+  return std::ranges::count(old, false, &std::optional<Bytes>::has_value);
 }
 
-void remove_at(Holder& key, Run run, std::span<const size_t> positions) {
-  Editor editor(run);
-  for (const size_t position : positions) editor.drop({position, position + 1});
-  if (!positions.empty()) key.store(TESSERA_SET, std::move(editor));
+void remove_members(Holder& key, const Entries& set, const EntryList& members) {
+  if (members.size() == set.size()) return remove_span(key, set, {0, set.size()});
+  Editor editor(set);
+  for (const Bytes member : members) editor.remove(member);
+  key.store(editor);
 }
 
 void sadd(const Call& call) { call.reply.count(add_members(call.key(), call.args.from(1))); }
-void srem(const Call& call) { remove_names(call, TESSERA_SET, member_of); }
+void srem(const Call& call) { remove_names(call, TESSERA_SET); }
 
 void spop(const Call& call) {
   const std::optional<size_t> count = pop_count(call.args);
-  const Run run = call.key().open(TESSERA_SET);
-  const std::vector<size_t> positions = draw(count.value_or(1), run.size(), call.random);
-  remove_at(call.key(), run, positions);
-  if (!count && run.empty()) return call.reply.null();
-  if (count) call.reply.set(positions.size());
-  for (const size_t position : positions) call.reply.bulk(run[position]);
+  const Entries set = call.key().open(TESSERA_SET);
+  const EntryList members = set.pick(draw(count.value_or(1), set.size(), call.random));
+  remove_members(call.key(), set, members);
+  if (!count && set.empty()) return call.reply.null();
+  if (count) call.reply.set(members.size());
+  for (const Bytes member : members) call.reply.bulk(member);
 }
 
 void smove(const Call& call) {
-  const Run source = call.key().open(TESSERA_SET);
+  const Entries source = call.key().open(TESSERA_SET);
   if (!source.empty()) call.target().open(TESSERA_SET);
-  const auto [position, found] = find_name(source, member_of, call.args[2]);
-  if (found && call.args[0] != call.args[1]) {
-    remove_at(call.key(), source, {&position, 1});
+  const std::optional<Bytes> member = source.find(call.args[2]);
+  if (member && call.args[0] != call.args[1]) {
+    remove_members(call.key(), source, {*member});
     add_members(call.target(), call.args.from(2));
   }
-  call.reply.integer(found ? 1 : 0);
+  call.reply.integer(member ? 1 : 0);
 }
 
 template <bool Several>
 void test_members(const Call& call) {
-  const Run run = call.key().open(TESSERA_SET);
-  if (Several) call.reply.array(call.args.size() - 1);
-  for (size_t i = 1; i < call.args.size(); ++i) call.reply.integer(contains(run, call.args[i]) ? 1 : 0);
+  const Findings found = call.key().open(TESSERA_SET).find(listed(call.args.from(1)));
+  if (Several) call.reply.array(found.size());
+  for (const std::optional<Bytes>& member : found) call.reply.integer(member ? 1 : 0);
 }
 
 // ---- Several sets ----
 
-using Members = std::vector<Bytes>;  // Sorted.
+using Members = EntryList;  // Each once, in any order.
 using Combine = Members (*)(std::span<const Holder> keys);
 
-Members members_of(const Holder& key) {
-  const Run run = key.open(TESSERA_SET);
-  Members members(run.size());
-  for (size_t position = 0; position < run.size(); ++position) members[position] = run[position];
-  return members;
-}
-
 Members unite(std::span<const Holder> keys) {
-  Members all = members_of(keys.front());
-  for (const Holder& key : keys.subspan(1))
-    std::ranges::set_union(std::exchange(all, {}), members_of(key), std::back_inserter(all));
+  Members all = keys.front().open(TESSERA_SET).all();
+  for (const Holder& key : keys.subspan(1)) {
+    std::ranges::copy(key.open(TESSERA_SET).all(), std::back_inserter(all));
+    all = sorted(std::move(all));
+  }
   return all;
 }
 
-// The members of the first that are in all the others, or in none.
+// The members of one set that are in all the others, or those of the first that are in no other.
 template <bool InOthers>
 Members sift(std::span<const Holder> keys) {
-  Members left = members_of(keys.front());
-  for (const Holder& key : keys.subspan(1)) {
-    const Run other = key.open(TESSERA_SET);
-    std::erase_if(left, [&](Bytes member) { return contains(other, member) != InOthers; });
+  const auto size_of = [](const Holder& key) { return key.open(TESSERA_SET).size(); };
+  const Holder& sifted = InOthers ? *std::ranges::min_element(keys, {}, size_of) : keys.front();
+  Members left = sifted.open(TESSERA_SET).all();
+  for (const Holder& key : keys) {
+    if (&key == &sifted) continue;
+    const Findings found = key.open(TESSERA_SET).find(left);
+    size_t kept = 0;
+    for (size_t i = 0; i < left.size(); ++i) {
+      if (found[i].has_value() == InOthers) left[kept++] = left[i];
+    }
+    left.resize(kept);
   }
   return left;
 }
@@ -98,10 +97,10 @@ void combine(const Call& call) {
 
 template <Combine Make>
 void combine_and_store(const Call& call) {
-  const Members members = Make(call.keys.first(call.keys.size() - 1));
-  Editor editor;
-  for (const Bytes member : members) editor.insert(0, {member});
-  call.target().overwrite(TESSERA_SET, std::move(editor));
+  const Members members = sorted(Make(call.keys.first(call.keys.size() - 1)));
+  WholeHead head;
+  for (const Bytes member : members) head.add({member});
+  call.target().overwrite(TESSERA_SET, head);
   call.reply.count(members.size());
 }
 
@@ -119,7 +118,7 @@ KeyPlaces counted_keys(Args args) {
   return {1, count};
 }
 
-constexpr Showing kShowing{TESSERA_SET, member_of};
+constexpr Showing kShowing{TESSERA_SET};
 
 constexpr auto kCommands = std::to_array<Command>({
     {"sadd", -3, sadd, kWrites},

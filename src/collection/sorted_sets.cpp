@@ -9,46 +9,8 @@ namespace {
 
 using By = Range::By;
 
-// What a command finds of the members that it names.
-class Named {
- public:
-  Named(Run run, std::vector<Bytes> members)
-      : members_(sorted(std::move(members))), ranks_(ranks_of(members_, run)) {}
-
-  size_t size() const { return members_.size(); }
-  size_t index_of(Bytes member) const {
-    return std::ranges::lower_bound(members_, member) - members_.begin();
-  }
-  Bytes member(size_t index) const { return members_[index]; }
-  size_t rank(size_t index) const { return ranks_[index]; }
-
- private:
-  std::vector<Bytes> members_;
-  std::vector<size_t> ranks_;
-};
-
-void rewrite(Holder& key, Run run, std::vector<size_t> dropped, std::vector<Scored> added) {
-  if (dropped.empty() && added.empty()) return;
-  std::ranges::sort(dropped);
-  std::ranges::sort(added, std::less());
-  Editor editor(run);
-  auto next = dropped.begin();
-  const auto drop_before = [&](size_t end) {
-    for (; next != dropped.end() && *next < end; ++next) editor.drop({*next, *next + 1});
-  };
-  for (const Scored& entry : added) {
-    const size_t position = run.count_leading([&](Bytes other) { return scored(other) < entry; });
-    drop_before(position);
-    insert(editor, position, entry);
-  }
-  drop_before(run.size());
-  key.store(TESSERA_SORTED_SET, std::move(editor));
-}
-
-void remove(Holder& key, Run run, Span span) {
-  Editor editor(run);
-  editor.drop(span);
-  if (span.size() > 0) key.store(TESSERA_SORTED_SET, std::move(editor));
+std::optional<double> score_of(const std::optional<Bytes>& entry) {
+  return entry ? std::optional(scored(*entry).score) : std::nullopt;
 }
 
 // ---- Adding ----
@@ -94,36 +56,33 @@ struct Adding {
 
 void add(const Call& call, const Adding& adding) {
   adding.check();
-  std::vector<double> given;
-  std::vector<Bytes> members;
+  boost::container::small_vector<double, 4> given;
+  EntryList members;
   for (size_t i = 0; i < adding.pairs.size(); i += 2) {
     given.push_back(score_argument(adding.pairs[i]));
     members.push_back(adding.pairs[i + 1]);
   }
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  const Named named(run, members);
-  const auto stored_score = [&](size_t index) {
-    return named.rank(index) == kNoRank ? std::nullopt : std::optional(scored(run[named.rank(index)]).score);
-  };
-  std::vector<std::optional<double>> changed(named.size());
+  const Entries set = call.key().open(TESSERA_SORTED_SET);
+  const EntryList names = sorted(members);
+  const Findings stored = set.find(names);
+  boost::container::small_vector<std::optional<double>, 4> changed(names.size());
   std::optional<double> next;
   size_t counted = 0;
   for (size_t i = 0; i < members.size(); ++i) {
-    const size_t index = named.index_of(members[i]);
-    const std::optional<double> old = changed[index] ? changed[index] : stored_score(index);
+    const size_t index = std::ranges::lower_bound(names, members[i]) - names.begin();
+    const std::optional<double> old = changed[index] ? changed[index] : score_of(stored[index]);
     next = adding.next_score(old, given[i]);
     if (!next || next == old) continue;
     changed[index] = next;
     counted += !old || adding.counts_changes ? 1 : 0;
   }
-  std::vector<size_t> dropped;
-  std::vector<Scored> added;
-  for (size_t index = 0; index < named.size(); ++index) {
+  Editor editor(set);
+  for (size_t index = 0; index < names.size(); ++index) {
     const std::optional<double> score = changed[index];
-    if (score) added.push_back({*score, named.member(index)});
-    if (score && named.rank(index) != kNoRank) dropped.push_back(named.rank(index));
+    if (score && score != score_of(stored[index]))
+      editor.put({bytes_of(*score), names[index]}, stored[index]);
   }
-  rewrite(call.key(), run, std::move(dropped), std::move(added));
+  call.key().store(editor);
   if (!adding.increments) return call.reply.count(counted);
   next ? call.reply.score(*next) : call.reply.null();
 }
@@ -138,24 +97,14 @@ void zincrby(const Call& call) {
 
 // ---- Members by name ----
 
-void zrem(const Call& call) {
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  std::vector<size_t> ranks = ranks_of(sorted(call.args.from(1)), run);
-  std::erase(ranks, kNoRank);
-  const size_t removed = ranks.size();
-  rewrite(call.key(), run, std::move(ranks), {});
-  call.reply.count(removed);
-}
+void zrem(const Call& call) { remove_names(call, TESSERA_SORTED_SET); }
 
 template <bool Several>
 void zscore(const Call& call) {
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  const Named named(run, sorted(call.args.from(1)));
-  if (Several) call.reply.array(call.args.size() - 1);
-  for (size_t i = 1; i < call.args.size(); ++i) {
-    const size_t rank = named.rank(named.index_of(call.args[i]));
-    rank != kNoRank ? call.reply.score(scored(run[rank]).score) : call.reply.null();
-  }
+  const Findings found = call.key().open(TESSERA_SORTED_SET).find(listed(call.args.from(1)));
+  if (Several) call.reply.array(found.size());
+  for (const std::optional<Bytes>& entry : found)
+    entry ? call.reply.score(scored(*entry).score) : call.reply.null();
 }
 
 template <bool Reverse>
@@ -163,12 +112,13 @@ void zrank(const Call& call) {
   if (call.args.size() > 3) throw wrong_arity(Reverse ? "zrevrank" : "zrank");
   const bool with_score = call.args.size() == 3;
   if (with_score && !is(call.args[2], "withscore")) throw Refusal(kSyntaxError);
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  const size_t rank = ranks_of(std::array{call.args[1]}, run).front();
-  if (rank == kNoRank) return with_score ? call.reply.null_array() : call.reply.null();
+  const Entries set = call.key().open(TESSERA_SORTED_SET);
+  const std::optional<Bytes> entry = set.find(call.args[1]);
+  if (!entry) return with_score ? call.reply.null_array() : call.reply.null();
+  const size_t rank = set.count_before(key_of(Order::kScore, *entry));
   if (with_score) call.reply.array(2);
-  call.reply.count(Reverse ? run.size() - 1 - rank : rank);
-  if (with_score) call.reply.score(scored(run[rank]).score);
+  call.reply.count(Reverse ? set.size() - 1 - rank : rank);
+  if (with_score) call.reply.score(scored(*entry).score);
 }
 
 // ---- Ranges ----
@@ -182,9 +132,9 @@ void count_range(const Call& call) {
 template <By Kind>
 void remove_range(const Call& call) {
   const Range range(Kind, call.args[1], call.args[2]);
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  const Span span = range.in(run);
-  remove(call.key(), run, span);
+  const Entries set = call.key().open(TESSERA_SORTED_SET);
+  const Span span = range.in(set);
+  remove_span(call.key(), set, span);
   call.reply.count(span.size());
 }
 
@@ -232,15 +182,16 @@ void list(const Call& call, Listing listing) {
   const Args args = call.args.from(listing.stores ? 2 : 1);
   listing.take(args.from(2));
   const Range range(listing.by.value_or(By::kRank), args[0], args[1], listing.reverse == true);
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  const Span span = listing.limited(range.in(run));
-  if (!listing.stores)
-    return reply_with_entries(run, span, listing.reverse == true, listing.with_scores, call.reply);
-  Editor editor(run);
-  editor.drop({0, span.first});
-  editor.drop({span.end, run.size()});
-  call.target().overwrite(TESSERA_SORTED_SET, std::move(editor));
-  call.reply.count(span.size());
+  const Entries set = call.key().open(TESSERA_SORTED_SET);
+  EntryList entries = set.slice(listing.limited(range.in(set)));
+  if (listing.stores) {
+    WholeHead head;
+    for (const Bytes entry : entries) head.add({entry});
+    call.target().overwrite(TESSERA_SORTED_SET, head);
+    return call.reply.count(entries.size());
+  }
+  if (listing.reverse == true) std::ranges::reverse(entries);
+  reply_with_entries(entries, listing.with_scores, call.reply);
 }
 
 template <By Kind, bool Reverse>
@@ -252,45 +203,40 @@ void zrangestore(const Call& call) { list(call, {.stores = true}); }
 
 // ---- Pops ----
 
+void reply_with_pair(Bytes entry, Sink& reply) {
+  reply.array(2);
+  reply.bulk(scored(entry).member);
+  reply.score(scored(entry).score);
+}
+
 template <bool Lowest>
 void pop(const Call& call) {
   const std::optional<size_t> count = pop_count(call.args);
-  const Run run = call.key().open(TESSERA_SORTED_SET);
-  const Span span = end_of(run, Lowest, count.value_or(1));
-  remove(call.key(), run, span);
-  if (count || run.empty()) return reply_with_entries(run, span, !Lowest, true, call.reply);
-  call.reply.array(2);
-  call.reply.bulk(scored(run[span.first]).member);
-  call.reply.score(scored(run[span.first]).score);
+  const Entries set = call.key().open(TESSERA_SORTED_SET);
+  const EntryList popped = pop_from(call.key(), set, Lowest, count.value_or(1));
+  if (count || popped.empty()) return reply_with_entries(popped, true, call.reply);
+  reply_with_pair(popped.front(), call.reply);
 }
 
 void zmpop(const Call& call) {
   const auto [lowest, count] = pop_of_many(call, "min", "max");
   for (size_t i = 0; i < call.keys.size(); ++i) {
-    const Run run = call.keys[i].open(TESSERA_SORTED_SET);
-    if (run.empty()) continue;
-    const Span span = end_of(run, lowest, count);
-    remove(call.keys[i], run, span);
+    const Entries set = call.keys[i].open(TESSERA_SORTED_SET);
+    if (set.empty()) continue;
+    const EntryList popped = pop_from(call.keys[i], set, lowest, count);
     call.reply.array(2);
     call.reply.bulk(call.args[1 + i]);
-    call.reply.array(span.size());
-    for (size_t n = 0; n < span.size(); ++n) {
-      const auto [score, member] = scored(run[lowest ? span.first + n : span.end - 1 - n]);
-      call.reply.array(2);
-      call.reply.bulk(member);
-      call.reply.score(score);
-    }
+    call.reply.array(popped.size());
+    for (const Bytes entry : popped) reply_with_pair(entry, call.reply);
     return;
   }
   call.reply.null_array();
 }
 
 constexpr Showing kShowing{TESSERA_SORTED_SET,
-                           [](Bytes entry) { return scored(entry).member; },
                            [](Bytes entry, Sink& reply) { reply.score(scored(entry).score); },
                            [](Bytes entry, Sink& reply) { reply.bulk(format_double(scored(entry).score)); },
-                           "withscores",
-                           "noscores"};
+                           "withscores", "noscores"};
 
 constexpr auto kCommands = std::to_array<Command>({
     {"zadd", -4, zadd, kWrites, nullptr, [](Args args) { return Adding(args).increments; }},

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "client/job.h"
+#include "format/own_pages.h"
 
 namespace tessera::library {
 
@@ -45,6 +46,7 @@ struct tessera_client {
   virtual Limit poll_due() const = 0;
   virtual tessera_stats stats() const = 0;
   virtual int64_t time_ms() = 0;
+  virtual tessera::collection::PageCache* page_cache() const { return nullptr; }
 
   tessera::library::LastError error;
   uint64_t forks_at_open = 0;

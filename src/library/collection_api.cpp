@@ -1,5 +1,6 @@
 // The functions of tessera/collection.h.
 #include "collection/packed.h"
+#include "library/client.h"
 
 using tessera::Bytes;
 namespace collection = tessera::collection;
@@ -8,6 +9,8 @@ tessera_op tessera_command_op(tessera_bytes name) {
   const collection::Command* command = collection::find_command({name.data, name.size});
   return command != nullptr && !command->writes() ? TESSERA_COLLECTION_GET : TESSERA_COLLECTION_CHANGE;
 }
+
+void* tessera_reserved_page_cache(tessera_client* client) { return client->page_cache(); }
 
 size_t tessera_pack_words(const tessera_bytes* words, size_t count, char* packed, size_t capacity) {
   return collection::pack_words({words, count}, {packed, capacity});

@@ -4,6 +4,8 @@
 #include <array>
 #include <unordered_set>
 
+#include "collection/page.h"
+
 namespace tessera::library {
 namespace {
 
@@ -17,7 +19,10 @@ constexpr Cause kNeverStarted{TESSERA_UNAVAILABLE,
 
 }  // namespace
 
-Driver::Driver(ClientSettings settings) : settings_(std::move(settings)) { reopen_timer_.soon(); }
+Driver::Driver(ClientSettings settings) : settings_(std::move(settings)) {
+  settings_.page_cache = std::make_shared<collection::PageCache>(settings_.page_cache_bytes);
+  reopen_timer_.soon();
+}
 
 Driver::~Driver() {
   reopen_timer_.cancel();

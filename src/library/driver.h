@@ -86,6 +86,7 @@ class Driver {
   // submit().
   Tickets& keep_results(uint64_t room) noexcept;
 
+  collection::PageCache* page_cache() const { return settings_.page_cache.get(); }
   tessera_stats stats() const;
   int64_t time_ms() { return (now().time_since_epoch() + time_ahead()) / 1ms; }
   Duration time_ahead();

@@ -23,6 +23,7 @@ class PolledClient final : public tessera_client {
   Limit poll_due() const override { return driver_->has_results() ? 0ns : driver_->until_due(); }
   tessera_stats stats() const override;
   int64_t time_ms() override { return driver_->time_ms(); }
+  collection::PageCache* page_cache() const override { return driver_->page_cache(); }
 
  private:
   void release_results();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/job.h"
+#include "format/own_pages.h"
 
 namespace tessera::library {
 
@@ -17,7 +18,7 @@ constexpr tessera_status status_of_lost(bool writes) {
 }
 
 constexpr bool has_function(const tessera_request& request) {
-  return request.op == TESSERA_UPDATE ||
+  return request.op == TESSERA_UPDATE || is_rehearsal(request) ||
          (request.op == TESSERA_TRANSACTION && request.transaction != nullptr);
 }
 

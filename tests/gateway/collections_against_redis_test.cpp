@@ -2,6 +2,7 @@
 #include <sstream>
 
 #include "gateway/in_process.h"
+#include "gateway/on_cluster.h"
 #include "gateway/real_redis.h"
 
 namespace tessera::gateway {
@@ -137,7 +138,7 @@ Words split(const std::string& text, char separator) {
 
 class Maker {
  public:
-  explicit Maker(uint64_t seed) : random_(seed) {}
+  Maker(uint64_t seed, int members) : random_(seed), members_(members) {}
 
   Words command() {
     const bool is_rare = random_.below(60) == 0;
@@ -150,6 +151,16 @@ class Maker {
     for (uint64_t left = tail == form.end() ? 0 : random_.below(*tail == "?" ? 2 : 4); left > 0; --left)
       add({tail + 1, form.end()}, words);
     if (random_.below(100) == 0 && words.size() > 3) words.pop_back();
+    return words;
+  }
+
+  // It adds many entries at once.
+  Words filling() {
+    const Words form =
+        split(pick({"HSET h m,v", "SADD s m", "ZADD z 3,m|c,m", "ZADD e 0,m", "RPUSH l v"}), ' ');
+    Words words;
+    add({form[0], form[1]}, words);
+    for (int i = 0; i < members_ / 2; ++i) add({form[2]}, words);
     return words;
   }
 
@@ -168,7 +179,7 @@ class Maker {
     const bool is_odd = random_.below(30) == 0;
     switch (letter) {
       case 'm':
-        return is_odd ? pick({"", std::string("m\0\xff", 3)}) : "m" + number(0, 15);
+        return is_odd ? pick({"", std::string("m\0\xff", 3)}) : "m" + number(0, members_ - 1);
       case 'v':
         return is_odd ? pick({"", "text", "9223372036854775807"}) : number(0, 5);
       case 'i':
@@ -196,6 +207,7 @@ class Maker {
   }
 
   Random random_;
+  int members_;
 };
 
 // Redis leaves the order of these replies open. A field stays with its value.
@@ -213,20 +225,25 @@ std::string in_order(const Words& command, const std::string& reply) {
   return testing::PrintToString(parts);
 }
 
+// Long pipelines keep this quick, and the gateway overlaps their commands.
+void compare(const std::vector<Words>& commands, RawClient& ours, RawClient& theirs) {
+  for (const Words& command : commands) {
+    for (const RawClient* server : {&ours, &theirs}) server->send(encode(command));
+  }
+  for (const Words& command : commands) {
+    EXPECT_EQ(in_order(command, ours.reply()), in_order(command, theirs.reply()))
+        << testing::PrintToString(command);
+  }
+}
+
 class CollectionsAgainstRedis : public testing::Test {
  protected:
   void compare(uint64_t seed) {
-    Maker maker(seed);
-    // Long pipelines keep this quick, and the gateway overlaps their commands.
+    Maker maker(seed, 16);
     for (int round = 0; round < 100 && !HasFailure(); ++round) {
       std::vector<Words> commands(100);
-      for (Words& command : commands) {
-        command = maker.command();
-        for (const RawClient* server : {&ours, &theirs}) server->send(encode(command));
-      }
-      for (const Words& command : commands)
-        EXPECT_EQ(in_order(command, ours.reply()), in_order(command, theirs.reply()))
-            << testing::PrintToString(command);
+      for (Words& command : commands) command = maker.command();
+      gateway::compare(commands, ours, theirs);
     }
   }
 
@@ -241,6 +258,27 @@ TEST_F(CollectionsAgainstRedis, InResp2) { compare(2); }
 TEST_F(CollectionsAgainstRedis, InResp3) {
   for (RawClient* server : {&ours, &theirs}) (*server)("HELLO 3");
   compare(3);
+}
+
+// On a real cluster whose pages hold a few entries each, so collections keep crossing the size at which they
+// begin.
+class PagesAgainstRedis : public GatewayOnCluster {
+ protected:
+  PagesAgainstRedis() : GatewayOnCluster("page_bytes = 48") {}
+};
+
+TEST_F(PagesAgainstRedis, GiveTheSameReplies) {
+  const RealRedis redis;
+  RawClient theirs = redis.connect();
+  // Each has a thread, and so a cache, of its own.
+  std::array ours{connect(), connect()};
+  const int seed = testing::GTEST_FLAG(random_seed);
+  Maker maker(4 + seed, 100);
+  for (int round = 0; round < 80 && !HasFailure(); ++round) {
+    std::vector<Words> commands{maker.filling(), maker.filling(), maker.filling()};
+    while (commands.size() < 40) commands.push_back(maker.command());
+    compare(commands, ours[round % 2], theirs);
+  }
 }
 
 TEST_F(CollectionsAgainstRedis, InScriptsAndTransactions) {

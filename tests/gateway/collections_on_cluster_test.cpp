@@ -75,7 +75,7 @@ TEST_F(CollectionsOnCluster, AreOneKeyToScansWatchesAndDeletes) {
   connect()("SREM item:set a");
   EXPECT_EQ(redis("EXEC"), "*-1\r\n");
   EXPECT_THAT(redis.call({"RPUSH", "item:list", std::string(kMiB, 'x')}),
-              StartsWith("-ERR a collection may take at most"));
+              StartsWith("-ERR one command may write at most 1 MiB"));
   EXPECT_EQ(redis("LLEN item:list"), ":2\r\n");
   EXPECT_EQ(cluster.tessera({"del", "--prefix", "item:"}).code, 0);
   EXPECT_EQ(redis("DBSIZE"), ":0\r\n");

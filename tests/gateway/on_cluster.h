@@ -5,6 +5,8 @@
 #include <httplib.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "gateway/raw_client.h"
 #include "support/local_cluster.h"
 
@@ -30,9 +32,15 @@ inline void wait_until_it_says(const Process& process, const std::string& text) 
 
 class GatewayOnCluster : public testing::Test {
  protected:
-  GatewayOnCluster() { wait_until_it_says(gateway, "listening on"); }
+  // Those lines go under [client] in the configuration.
+  explicit GatewayOnCluster(const std::string& client_settings = "")
+      : gateway(gateway_command(client_settings)) {
+    wait_until_it_says(gateway, "listening on");
+  }
 
-  Arguments gateway_command() const {
+  Arguments gateway_command(const std::string& client_settings = "") const {
+    if (!client_settings.empty())
+      std::ofstream(cluster.config(), std::ios::app) << "\n[client]\n" << client_settings << "\n";
     support::write_file(cluster.dir() / "password", std::string(kPassword) + "\n");
     return cluster.command({"gateway", "--port", "0", "--metrics", "127.0.0.1:0", "--threads", "2",
                             "--allow-flush", "--password-file", cluster.dir() / "password"});
@@ -72,7 +80,7 @@ class GatewayOnCluster : public testing::Test {
   std::string home() const { return cluster.node_at(cluster.status()["shards"][0]["home"]); }
 
   support::LocalCluster cluster;
-  Process gateway{gateway_command()};
+  Process gateway;
 };
 
 }  // namespace tessera::gateway

@@ -28,6 +28,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "collection/page.h"
 #include "gateway/in_process.h"
 #include "net/descriptor.h"
 #include "tessera/tessera.hpp"
@@ -464,6 +465,11 @@ int64_t tessera_time_ms(tessera_client* client) {
 
 tessera_status tessera_pin_results(tessera_client* /*client*/) { return TESSERA_OK; }
 size_t tessera_flush(tessera_client* client, int64_t /*timeout_us*/) { return client->pending.size(); }
+// Its heads stay whole.
+void* tessera_reserved_page_cache(tessera_client* /*client*/) {
+  thread_local tessera::collection::PageCache cache(0);
+  return &cache;
+}
 int tessera_fd(const tessera_client* client) { return client->never_readable.get(); }
 const char* tessera_last_error(const tessera_client* /*client*/) { return "busy"; }
 void tessera_get_stats(const tessera_client* /*client*/, tessera_stats* /*stats*/) {}

@@ -1,4 +1,5 @@
-// The rules that the pages of a large collection are to follow. See journal/collections.md.
+// The rules that the pages of a large collection follow. In the code a claim does the work of both the floor
+// and the life's id. See journal/pages.md.
 //
 // A head names one page. Two merges each write a page and try to put it in that one's place, and either may
 // stall for ever. The key may be deleted or expire, and be created again. A sweeper collects pages, and a

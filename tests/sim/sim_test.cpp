@@ -34,6 +34,7 @@ std::vector<Story> stories() {
   std::ranges::move(prefix_stories(), std::back_inserter(all));
   std::ranges::move(format_stories(), std::back_inserter(all));
   std::ranges::move(collection_stories(), std::back_inserter(all));
+  std::ranges::move(page_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(part_stories(), std::back_inserter(all));
   std::ranges::move(split_stories(), std::back_inserter(all));

@@ -96,6 +96,7 @@ std::vector<Story> upgrade_stories();
 // Values that have a type, and hidden keys.
 std::vector<Story> format_stories();
 std::vector<Story> collection_stories();
+std::vector<Story> page_stories();
 // Keys that are kept on disk, and disks that fail.
 std::vector<Story> archive_stories();
 std::vector<Story> backup_stories();

@@ -343,6 +343,7 @@ Task<Cause> Transaction::check_archiving() {
 
 Task<Cause> Transaction::commit(Role role) {
   if (role == Role::kCommit) {
+    if (const Cause lack = co_await run_reading_commands(); lack.status != TESSERA_OK) co_return lack;
     if (const Cause refusal = co_await check_archiving(); refusal.status != TESSERA_OK) co_return refusal;
     if (const Cause refusal = co_await check_expiries(); refusal.status != TESSERA_OK) co_return refusal;
   }

@@ -10,7 +10,7 @@ namespace tessera {
 // Joins the line of its keys if there is one, and starts one if it has found them changing.
 void Transaction::join_equal_snapshots() {
   const auto is_plain = [](const Step& step) {
-    return step.reads() && step.request->condition == TESSERA_ALWAYS;
+    return step.request->op == TESSERA_GET && step.request->condition == TESSERA_ALWAYS;
   };
   auto& lines = host_.snapshot_lines;
   if (line_ || (lost_races_ == 0 && lines.empty()) || function_ != nullptr || request_->has_id ||

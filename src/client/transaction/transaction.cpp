@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client/collections.h"
+#include "client/pages/pages.h"
 #include "client/request.h"
 #include "client/step_report.h"
 
@@ -17,10 +18,9 @@ constexpr Duration kWaitForTime = 100ms;
 
 constexpr Cause kRefused{TESSERA_CONFLICT, "the transaction's function refused"};
 
-// A command that only reads runs once its transaction has ended. So its refusal is the step's alone.
-Buffer report_command(const Step& step, uint64_t seed, StepReport& report) {
-  const Cause cause = step.reads() ? run_command(*step.request, step.outcome.contents, seed).cause : Cause{};
-  report.status = cause.status;
+// The refusal of a command that only reads is the step's alone.
+Buffer report_command(const Step& step, StepReport& report) {
+  report.status = step.request->result.status;
   Buffer reply(reply_of(*step.request).size());
   append(reply.data(), reply_of(*step.request));
   return reply;
@@ -107,11 +107,7 @@ Task<Cause> Transaction::decide() {
       end_attempt();
     }
     if (outlasted_id_) co_return kOutlastedId;
-    if (cause.status == kCrowded) {
-      TESSERA_PROBE("transaction made room among decisions");
-      cause = co_await resolver_.sweep(steps_[obstacle_.value_or(0)].key(), deadline_, 0ms);
-      if (cause.status == TESSERA_OK) continue;
-    }
+    if (co_await clear_the_way(cause)) continue;
     if (cause.status == TESSERA_OK && verdict_ != TESSERA_WRITE) co_return kRefused;
     if (cause.status != kMetIntent && cause.status != kAborted) co_return cause;
     if (host_.env.now() >= deadline_ || (lost_races_ > 0 && is_brief(*request_))) co_return kOutrun;
@@ -123,6 +119,37 @@ Task<Cause> Transaction::decide() {
       co_await await_doubtful_expiry();
     }
   }
+}
+
+// Yields whether the attempt has lacked pages or room, which it has now seen to. It may set a new cause.
+Task<bool> Transaction::clear_the_way(Cause& cause) {
+  if (cause.status == TESSERA_OK && !repeated_ && only_reads()) cause = co_await run_reading_commands();
+  if (cause.status == kCrowded) {
+    TESSERA_PROBE("transaction made room among decisions");
+    cause = co_await resolver_.sweep(steps_[obstacle_.value_or(0)].key(), deadline_, 0ms);
+    co_return cause.status == TESSERA_OK;
+  }
+  if (cause.status != kLacksPages) co_return false;
+  end_turn();
+  for (const Step& step : steps_) {
+    cause = co_await host_.engine.pages().supply(step.key(), deadline_);
+    if (cause.status != TESSERA_OK) co_return false;
+  }
+  if (host_.env.now() >= deadline_) cause = kNoPagesInTime;
+  co_return cause.status == TESSERA_OK;
+}
+
+// They run before the commit, since their pages may be lost, or merged away by the time that it has ended.
+Task<Cause> Transaction::run_reading_commands() {
+  for (Step& step : steps_) {
+    if (step.request->op != TESSERA_COLLECTION_GET) continue;
+    Cause verdict;
+    const Cause cause = co_await read_contents(*step.request, step.outcome.contents, host_.engine.pages(),
+                                               deadline_, verdict);
+    if (cause.status != TESSERA_OK) co_return cause;
+    step.request->end(verdict);
+  }
+  co_return Cause{};
 }
 
 // A transaction may be refused by what it reads. An earlier write of this client must not be applied then.
@@ -284,8 +311,22 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
     items.back().key = {step.key().data(), step.key().size()};
   }
   const Time called = host_.env.now();
+  Pages& pages = host_.engine.pages();
+  pages.cache().begin_run();
   verdict_ = function_(request_->update_context, pointers.data(), pointers.size());
   longest_run_ = std::max(longest_run_, host_.env.now() - called);
+  Cause lack;
+  for (size_t index = 0; index < steps_.size() && !pages.cache().wants().empty(); ++index) {
+    const Step& step = steps_[index];
+    const Shard* shard = host_.shard_of(step.hash());
+    const Cause its =
+        pages.judge_run(step.key(), step.outcome.contents.value, shard != nullptr && shard->full());
+    if (its.status != TESSERA_OK) lack = its;
+  }
+  if (lack.status != TESSERA_OK) {
+    verdict_ = TESSERA_WRITE;  // That of this run does not count.
+    return lack;
+  }
   // The function may have given one key another's name as its value, so the old requests last until the end.
   PooledVector<std::unique_ptr<Submission>> replaced;
   replaced.reserve(steps_.size());
@@ -355,8 +396,7 @@ void Transaction::report(Cause cause) {
           report = {TESSERA_INVALID, outcome.version, outcome.contents.type};
       }
       if (applied && is_on_collection(step->op)) {
-        const Buffer& reply =
-            page.records.emplace_back(report_command(steps_[index], host_.env.random(), report));
+        const Buffer& reply = page.records.emplace_back(report_command(steps_[index], report));
         entry.value = {reply.data(), reply.size()};
       }
       page.entries.push_back(entry);

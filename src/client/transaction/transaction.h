@@ -54,6 +54,8 @@ class Transaction : public Pooled {
 
   // transaction.cpp: what to try, and what to answer.
   Task<Cause> decide();
+  Task<bool> clear_the_way(Cause& cause);
+  Task<Cause> run_reading_commands();
   Task<Cause> settle_abandoned_records();
   Task<Cause> look_for_id(Cause cause);
   Task<Cause> attempt();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "client/pages/pages.h"
 #include "client/request.h"
 
 namespace tessera {
@@ -15,6 +16,8 @@ bool Transactions::submit(const tessera_request& given, std::unique_ptr<Submissi
   for (const tessera_request& step : std::span(given.steps, given.step_count)) {
     steps.emplace_back(make_request(step, host_.hash_of(bytes(step.key)), now_ms, error));
     if (!steps.back().request) return false;
+    if (is_on_collection(step.op))
+      set_draws(*steps.back().request, request->submitted, mix(host_.submitted) + steps.size());
   }
   tasks_.spawn(run(std::make_unique<Transaction>(host_, resolver_, queue_, std::move(request),
                                                  std::move(steps), given.transaction)));
@@ -49,7 +52,8 @@ void Transactions::end_late_writes() {
   for (auto& [key, writes] : held_) {
     for (std::unique_ptr<Submission>& write : writes) {
       if (write->deadline <= now) {
-        host_.engine.finish(*write.release(), kOutrun, false);
+        const Cause cause = write->result.status == kLacksPages ? kNoPagesInTime : kOutrun;
+        host_.engine.finish(*write.release(), cause, false);
       } else {
         next_deadline_ = std::min(next_deadline_, std::max(write->deadline, now + 1ms));
       }
@@ -68,6 +72,7 @@ Task<> Transactions::release_when_free(Held::iterator key) {
     held_.erase(key);
     co_return;
   }
+  if (writes.front()->result.status == kLacksPages) co_return co_await release_with_pages(key);
   // They go as soon as the key is free, ahead of any transaction. They ask only so that it stays free for
   // them.
   Standing standing(resolver_.wait_list());
@@ -101,6 +106,21 @@ Task<> Transactions::release_when_free(Held::iterator key) {
     co_await companion.join();
   }
   standing.leave();
+}
+
+// Only the first is known to need the pages. A delete behind it must get its turn even if they are lost.
+Task<> Transactions::release_with_pages(Held::iterator key) {
+  auto& writes = key->second;
+  const Time deadline = writes.front()->deadline;
+  const Cause cause = co_await host_.engine.pages().supply(key->first, deadline);
+  if (host_.env.now() >= deadline) {
+    end_late_writes();
+  } else if (cause.status != TESSERA_OK) {
+    host_.engine.finish(*writes.front().release(), cause, false);
+    writes.erase(writes.begin());
+  }
+  const auto entry = held_.extract(key);
+  for (std::unique_ptr<Submission>& write : entry.mapped()) host_.engine.start(std::move(write));
 }
 
 }  // namespace tessera

@@ -20,8 +20,8 @@ class Transactions {
   // For gets and scans that meet pending records.
   Resolver& resolver() { return resolver_; }
 
-  // Keeps a user's write that a guard has held up, until its key is free. The engine also passes on every
-  // later write of a key that is held.
+  // Keeps a user's write that a guard or a missing page has held up, until it can go on. The engine also
+  // passes on every later write of a key that is held.
   void hold(std::unique_ptr<Submission> write);
   bool holds(Bytes key) const { return !held_.empty() && held_.contains(key); }
   // Whether a request here may yet write the key.
@@ -40,6 +40,7 @@ class Transactions {
 
   Task<> run(std::unique_ptr<Transaction> transaction);
   Task<> release_when_free(Held::iterator key);
+  Task<> release_with_pages(Held::iterator key);
   void end_late_writes();
 
   Host host_;

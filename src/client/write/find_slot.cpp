@@ -119,7 +119,8 @@ void Write::search_buckets() {
     job().delay = search_->lost_candidate.value_or(cause_of_doubt(shard(), key_));
     return retry();
   }
-  if (cluster().settings().refills) {
+  // A lost head comes back from an earlier time, and needs the pages that have been merged away since.
+  if (cluster().settings().refills && !is_hidden(key_)) {
     // Another restore may have finished, and the key been deleted since.
     if (shard().view_is_behind()) return retry();
     if (!shard().view().awaits_restore() && !shard().view().doubts_absence_of(key_) &&

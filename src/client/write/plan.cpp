@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "client/collections.h"
+#include "client/pages/pages.h"
 #include "client/write/lease.h"
 #include "client/write/planner.h"
 
@@ -33,6 +34,12 @@ std::optional<int64_t> parse_counter(Bytes text) {
   if (error != std::errc() || end != text.data() + text.size() || std::to_string(number) != text)
     return std::nullopt;
   return number;
+}
+
+// Whether it may be a command on a collection, as the library or the gateway runs one by itself.
+bool is_command(const Submission& request) {
+  return request.op == TESSERA_COLLECTION_CHANGE ||
+         (request.op == TESSERA_UPDATE && request.is_own && !request.internal);
 }
 
 tessera_op op_of(const Submission& request) {
@@ -87,14 +94,49 @@ void Planner::replace(State next) {
 }
 
 void Planner::apply(const Submission& request) {
+  if (state_.type != TESSERA_STRING || !parking_.empty()) [[unlikely]]
+    prepare_head(is_command(request));
   outcomes_.emplace_back();
   if (request.part != nullptr) [[unlikely]] {
     outcome().cause = apply_role(request);
     return;
   }
-  outcome().cause = held_up_ == TESSERA_OK && guard_.intent ? pass_intent(request) : held_up_;
+  // A write that waits for room in its head waits for the client's own merges.
+  const tessera_status held_up = held_up_ == kLacksPages && request.internal ? TESSERA_OK : held_up_;
+  if (held_up == kLacksPages) [[unlikely]]
+    rehearse(request);
+  outcome().cause = held_up == TESSERA_OK && guard_.intent ? pass_intent(request) : held_up;
   if (outcome().cause.status == TESSERA_OK) apply_plain(request);
-  if (outcome().cause.status >= kCrowded) held_up_ = outcome().cause.status;
+  if (outcome().cause.status >= kLacksPages) held_up_ = outcome().cause.status;
+}
+
+// Only commands know of parked changes.
+void Planner::prepare_head(bool for_command) {
+  if (state_.type == TESSERA_STRING || !collection::is_paged(state_.value)) return parking_.clear();
+  const auto type = static_cast<tessera_type>(state_.type);
+  const bool parks = for_command && changed_ && !guard_.pending();
+  if (parks ? state_.value.size() <= head_bytes_ + given_.pages->thresholds().unparked_bytes() ||
+                  !collection::PagedHead::in(state_.value)
+            : parking_.empty())
+    return;
+  state_.owner = copy_of(parks ? parking_.park(type, state_.value) : parking_.unpark(type, state_.value));
+  state_.value = state_.owner.bytes();
+  head_bytes_ = parks ? state_.value.size() : 0;
+}
+
+// Runs a command that is held up, only so that the pages which it misses are fetched with those of the first.
+void Planner::rehearse(const Submission& request) {
+  constexpr int kMostIdleRehearsals = 8;
+  if (!is_command(request) || idle_rehearsals_ == kMostIdleRehearsals || state_.type == TESSERA_STRING)
+    return;
+  const size_t wanted = given_.pages->count_wanted(request.key());
+  State discarded = state_;
+  change(request, discarded);
+  idle_rehearsals_ = given_.pages->count_wanted(request.key()) > wanted ? 0 : idle_rehearsals_ + 1;
+}
+
+Cause Planner::judge_run(const Submission& request) const {
+  return given_.pages->judge_run(request.key(), state_.value, given_.memory_full);
 }
 
 inline void Planner::apply_plain(const Submission& request) {
@@ -165,6 +207,7 @@ Cause Planner::decline(const Submission& request) {
 
 void Planner::finish() {
   if (!changed_) return;
+  if (!parking_.empty()) prepare_head(false);
   plan_.kind = Plan::Kind::kRecord;
   plan_.kept_version = version_;
   if (state_.present) {
@@ -285,7 +328,7 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   // id would grow the record, though. The release of a lease only shortens it.
   const bool is_holder = op_of(request) == TESSERA_LEASE && request.delta != 0;
   const bool shrinks = next.type != TESSERA_STRING && next.type == state_.type && !request.has_id &&
-                       next.value.size() < state_.value.size();
+                       collection::shrinks(state_.value, next.value);
   if (next.present && given_.memory_full && !is_holder && !request.only_empties && !shrinks &&
       (!state_.present || op_of(request) == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
@@ -300,7 +343,7 @@ Cause Planner::check_format(const State& next) const {
   if (next.type == TESSERA_STRING && hidden_bytes == 0) return {};
   if (given_.level < kCollectionsLevel && !TESSERA_MUTANT(typed_value_at_level_4))
     return {TESSERA_INVALID, kNeedsLevel5};
-  if (next.stored_bytes() + sizeof(uint32_t) + hidden_bytes > given_.max_value_bytes)
+  if (next.stored_bytes() + parking_.bytes() + sizeof(uint32_t) + hidden_bytes > given_.max_value_bytes)
     return {TESSERA_INVALID, "the value is too large for a record"};
   return {};
 }
@@ -340,7 +383,10 @@ Cause Planner::change(const Submission& request, State& next) {
       return change_lease(request, next);
     default: {
       tessera_item item = item_of(state_.contents(), version_, time_);
+      const bool has_head = state_.type != TESSERA_STRING;
+      if (has_head) given_.pages->cache().begin_run(&parking_);
       const tessera_action action = request.update(request.update_context, &item);
+      if (const Cause lack = has_head ? judge_run(request) : Cause{}; lack.status != TESSERA_OK) return lack;
       if (action == TESSERA_REMOVE) {
         next.present = false;
         return state_.present ? Cause{} : kAbsent;
@@ -357,8 +403,9 @@ Cause Planner::change(const Submission& request, State& next) {
 }
 
 Cause Planner::change_collection(const Submission& request, State& next) {
-  const uint64_t seed = mix(request.submitted.time_since_epoch().count()) + outcomes_.size();
-  const CommandEffect effect = run_command(request, state_.contents(), seed);
+  given_.pages->cache().begin_run(&parking_);
+  const CommandEffect effect = run_command(request, state_.contents(), *given_.pages);
+  if (const Cause lack = judge_run(request); lack.status != TESSERA_OK) return lack;
   if (!effect.changes) return effect.cause;
   const Buffer head = copy_of(effect.head);
   next = {!effect.head.empty(), next.expires_at_ms, head.bytes(), head, effect.type};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/write/plan.h"
+#include "collection/parking.h"
 
 namespace tessera {
 
@@ -52,6 +53,9 @@ class Planner {
   Cause evaluate(const Submission& request, State& next);
   Cause check_format(const State& next) const;
   Cause change(const Submission& request, State& next);
+  Cause judge_run(const Submission& request) const;
+  void prepare_head(bool for_command);
+  void rehearse(const Submission& request);
   Cause change_collection(const Submission& request, State& next);
   Cause change_lease(const Submission& request, State& next);
   Cause find_room_for_note() const;
@@ -96,8 +100,11 @@ class Planner {
   bool intent_is_lost_ = false;
   bool value_is_final_ = false;          // Any further change of it must wait for the next record.
   tessera_status held_up_ = TESSERA_OK;  // Why a user's write must wait, and so all that follow it.
+  int idle_rehearsals_ = 0;              // In a row, which have missed no further page.
   std::optional<size_t> last_writer_;    // Among the outcomes. A commit counts even if it only reads.
   size_t state_since_ = 0;               // No outcome before this one has written or seen `state_`.
+  collection::Parking parking_;          // Unless it is empty, `state_` lacks these changes.
+  size_t head_bytes_ = 0;                // When they were last parked.
   Guard guard_;
   Buffer intent_owner_;  // Of the intent's new value.
 };

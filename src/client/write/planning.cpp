@@ -1,5 +1,7 @@
 // What a key's writes are planned from, and what the plan means for each request. plan.h has the planner.
 #include "base/check.h"
+#include "client/engine/engine.h"
+#include "client/pages/pages.h"
 #include "client/write/key_writes.h"
 
 namespace tessera {
@@ -10,6 +12,10 @@ namespace {
 constexpr Duration kLongestPlanning = 100ms;
 
 int64_t now_ms(Cluster& cluster) { return cluster.peers().sender().clock().unix_ms(cluster.env().now()); }
+
+Bytes head_in(Bytes extensions, Bytes value) {
+  return !extensions.empty() && type_in(extensions) != TESSERA_STRING ? value : Bytes();
+}
 
 // The result stands only if the plan is then carried out.
 void foresee(Submission& request, const Outcome& outcome) {
@@ -85,6 +91,7 @@ void KeyWrites::plan(const Party& at, const Fetched* current, SlotAt seen, const
   // A later view may archive the key.
   if (serves_a_transaction())
     input.is_archived = at.shard->view_is_behind() || at.shard->view().spec.archiving.keeps(key_);
+  input.pages = &at.engine.pages();
   input.refills = at.cluster.settings().refills;
   if (depends_on_time(requests_, current)) tell_the_time(at, input, seen.slot, horizon);
   // A restore's writes are safe to run twice only together.
@@ -96,6 +103,12 @@ void KeyWrites::plan(const Party& at, const Fetched* current, SlotAt seen, const
   }
   Planned planned = make_plan(requests_, input);
   plan_ = std::move(planned.plan);
+  if (plan_.kind != Plan::Kind::kNothing) {
+    const Bytes before =
+        current != nullptr ? head_in(current->record.extensions, current->record.value) : Bytes();
+    const Bytes after = plan_.extensions ? head_in(plan_.extensions.bytes(), plan_.value) : Bytes();
+    if (!before.empty() || !after.empty()) input.pages->note_change(key_, before, after, input.memory_full);
+  }
   // This ghost has expired, so the keeper deletes it as soon as it may.
   if (plan_.kind == Plan::Kind::kTombstone && at.shard->view().may_be_refilled(key_) &&
       !TESSERA_MUTANT(delete_before_refill)) {

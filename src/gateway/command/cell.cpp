@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "collection/command.h"
+#include "gateway/command/collections.h"
 
 namespace tessera::gateway {
 
@@ -62,13 +63,17 @@ void Cell::own_value() {
   }
 }
 
-void Cell::copy_from(const Cell& source) {
-  // This refuses a head that names pages, which two keys could not share.
-  if (source.type_ != TESSERA_STRING) std::ignore = collection::Run(source.value_);
-  point_at(source.value_);
-  type_ = source.type_;
-  borrowed_ = source.borrowed_;
-  owned_ = source.owned_;
+void Cell::copy_from(const Cell& source, Bytes its_key) {
+  if (source.type_ != TESSERA_STRING && !source.value_.starts_with(collection::kWhole)) {
+    // Pages bear their collection's name, so two keys cannot share them.
+    const auto type = static_cast<tessera_type>(source.type_);
+    assign(collection::Entries(type, source.value_, {collection_context.pages, its_key}).copy(), type);
+  } else {
+    point_at(source.value_);
+    type_ = source.type_;
+    borrowed_ = source.borrowed_;
+    owned_ = source.owned_;
+  }
   expires_at_ms_ = source.expires_at_ms_;
 }
 

@@ -1,5 +1,5 @@
 // Runs the library's commands on hashes, sets, sorted sets and lists on cells.
-#include <random>
+#include "gateway/command/collections.h"
 
 #include "gateway/command/command.h"
 
@@ -44,11 +44,16 @@ Command wrap(const collection::Command& shared) {
 
 void run_on_collections(const collection::Command& command, Args args, std::span<Cell* const> cells,
                         Reply& reply) {
-  thread_local Random random(std::random_device{}());
   boost::container::small_vector<collection::Holder, 2> holders;
-  for (const Cell* cell : cells) holders.emplace_back(cell->present(), cell->type(), cell->stored());
+  const collection::KeyPlaces places =
+      command.find_keys != nullptr ? command.find_keys(args) : collection::KeyPlaces{};
+  for (const Cell* cell : cells) {
+    const Bytes name = args[holders.size() < places.count ? places.first + holders.size() : 0];
+    holders.emplace_back(cell->present(), cell->type(), cell->stored(),
+                         collection::Shelf{collection_context.pages, name});
+  }
   RespSink sink(reply);
-  command.run({args, {holders.data(), holders.size()}, sink, random});
+  command.run({args, {holders.data(), holders.size()}, sink, collection_context.draws});
   for (size_t i = 0; i < cells.size(); ++i) {
     std::optional<collection::Holder::Change>& change = holders[i].change;
     if (!change) continue;

@@ -1,7 +1,10 @@
 #include "gateway/execute/backend.h"
 
+#include <random>
+
 #include "format/own_request.h"
 #include "gateway/blocking/lines.h"
+#include "gateway/command/collections.h"
 #include "gateway/resp/reply.h"
 
 namespace tessera::gateway {
@@ -60,7 +63,11 @@ Backend::Backend(net::Loop& loop, Client client, Courier& courier)
       courier_(courier),
       poll_(loop, [this] { poll(); }),
       watch_(loop.watch(client_.fd(), [this] { poll_.at_turn_end(); })),
-      pop_lines_(std::make_unique<PopLines>(*this)) {}
+      pop_lines_(std::make_unique<PopLines>(*this)) {
+  collection_context = {
+      .pages = static_cast<collection::PageCache*>(tessera_reserved_page_cache(client_.native_handle())),
+      .seeds = Random(uint64_t{std::random_device()()} << 32 | std::random_device()())};
+}
 
 // Its last subscribers would otherwise be counted for seconds, and others would wait for their answers.
 Backend::~Backend() {

@@ -1,7 +1,8 @@
 #include "gateway/execute/batch.h"
 
-#include "format/own_request.h"
+#include "format/own_pages.h"
 #include "gateway/blocking/commands.h"
+#include "gateway/command/collections.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -54,7 +55,8 @@ void Batch::begin(Session& session, Form form) {
   footprint_.for_each_key([this](Bytes key) { cells_.declare(key); });
   way_ = Way::kRead;
   room_ = kMaxReplyBytes;
-  is_aborted_ = false;
+  is_aborted_ = lacked_pages_ = false;
+  draws_ = collection_context.seeds.next();
   changed_key_.reset();
   gave_up_ = status_ = TESSERA_OK;
   replies_.clear();
@@ -98,9 +100,16 @@ tessera_request Batch::request() {
     steps = steps_;
     request = {.op = TESSERA_TRANSACTION, .steps = steps.data(), .step_count = steps.size()};
   }
-  if (!writes() && footprint_.watched_keys().empty()) return request;
+  if (lacked_pages_ && key_count() == 1) {
+    const auto rehearse_it = [](void* self, tessera_item* item) {
+      static_cast<Batch*>(self)->rehearse(*item);
+      return TESSERA_KEEP;
+    };
+    return rehearsal_of(request.key, rehearse_it, this);
+  }
+  if (!writes() && footprint_.watched_keys().empty() && !lacked_pages_) return request;
   repeats_in_vain_ = session_->ledger.may_repeat_in_vain(footprint_);
-  if (make_blind(steps)) {
+  if (!lacked_pages_ && make_blind(steps)) {
     way_ = Way::kBlind;
     is_put_ = request.op == TESSERA_PUT;
     footprint_.note_blind();
@@ -209,6 +218,7 @@ void Batch::run_commands(Cells::Items items) {
   cells_.load(items, *memory_, way_ == Way::kFunction ? 2 * value_bytes(items) : 0);
   // The replies to a write that has been applied must not fail. They are smaller than its commands.
   Reply reply(replies_, session_->protocol, room_, way_ == Way::kBlind ? nullptr : &replies_charge_);
+  collection_context.draws = Random(draws_);
   const auto check_limits = [&] {
     if (way_ != Way::kBlind) cells_.check_memory();
     if (reply.overflowed() && room_ < kMaxReplyBytes) throw Shortage();
@@ -255,7 +265,21 @@ void Batch::run_on_answer(const tessera_result& result) {
     item.latest_ms = now_ms;
     pointers.push_back(&item);
   }
+  collection_context.pages->begin_run();
   run({pointers.data(), pointers.size()});
+  lacked_pages_ = way_ == Way::kRead && collection_context.pages->has_missed();
+  if (!lacked_pages_) return;
+  // This stands if its owner does not ask again.
+  gave_up_ = TESSERA_BUSY;
+  drop_replies();
+  replies_ = "UNAVAILABLE not applied: the collection's pages were not at hand";
+}
+
+void Batch::rehearse(tessera_item& item) {
+  item.latest_ms = session_->now_ms();
+  run(std::array{&item});
+  drop_replies();
+  cells_.release();
 }
 
 // A transaction takes room even to delete or to hold a key, and a full cluster must serve deletes and reads.
@@ -269,6 +293,7 @@ bool Batch::may_go_key_by_key() const {
 
 void Batch::finish(const tessera_result& result, size_t room) {
   room_ = room;
+  lacked_pages_ = false;
   const bool stands =
       !failed(result.status) && (result.status == TESSERA_OK || (gave_up_ == TESSERA_OK && !is_aborted_));
   session_->ledger.finish(footprint_, {.status = result.status,

@@ -49,6 +49,10 @@ class Batch {
   // Whether its request id had been spent or declined. The reply then says only that.
   bool repeated() const { return repeated_; }
   bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
+  // Whether a read's answer needs pages that were not at hand. The next request() waits for those.
+  bool lacked_pages() const { return lacked_pages_; }
+  // Runs a read on its one key, only so that the pages which it misses are fetched.
+  void rehearse(tessera_item& item);
   // Whether the store cannot take its keys together, whatever its commands do with them.
   bool is_unfit() const { return status_ == TESSERA_INVALID && gave_up_ == TESSERA_OK; }
   // Whether no transaction could hold its command's keys, and the command does as well on each by itself.
@@ -101,6 +105,9 @@ class Batch {
   bool repeats_in_vain_ = false;
   size_t room_ = kMaxReplyBytes;
   std::vector<tessera_request> steps_;  // Of a transaction.
+
+  uint64_t draws_ = 0;  // The seed of each run.
+  bool lacked_pages_ = false;
 
   // Of the last run.
   bool is_aborted_ = false;        // A watched key has been written.

@@ -48,6 +48,8 @@ class Channel {
   void caught_up();
 
   int64_t time_ms() const { return backend_.time_ms(); }
+  // For a request that takes the place of one that has been admitted.
+  Backend& backend() const { return backend_; }
   Env& env() const { return backend_.env(); }
 
  private:

@@ -83,6 +83,7 @@ void Solo::on_result(const tessera_result& result) {
   if (result.status == TESSERA_BUSY && batch_.key_count() > 1 && time_left() > 0ns)
     return wake_.after(Channel::kRetryAfter);
   finish(result);
+  has_finished_ = !batch_.lacked_pages();
   if (!batch_.may_go_key_by_key()) session_.channel.observe(result, *begun_at_);
   wake_.soon();
 }

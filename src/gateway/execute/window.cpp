@@ -1,5 +1,6 @@
 #include "gateway/execute/window.h"
 
+#include "format/own_pages.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -39,6 +40,7 @@ void Operation::on_result(const tessera_result& result) {
   bool behind_put_off = false;  // Reads of one key keep their order.
   for (Operation* each = this; each != nullptr; each = std::exchange(each->follower, nullptr)) {
     window->finish(*each, result, behind_put_off ? 0 : window->room_for_answer(*each));
+    if (each->batch.lacked_pages() && !behind_put_off) return window->fetch_pages(*each);
     behind_put_off = behind_put_off || (each->batch.lacked_memory() && window->may_put_off(*each));
     if (behind_put_off) {
       window->put_off(*each);
@@ -186,6 +188,25 @@ void Window::finish(Operation& operation, const tessera_result& result, size_t r
   }
   reply_bytes_ += reply_bytes - std::exchange(operation.reply_bytes, reply_bytes);
   wake_.soon();
+}
+
+// The reads that share its answer go on waiting with it.
+void Window::fetch_pages(Operation& operation) {
+  const auto rehearse_all = [](void* first, tessera_item* item) {
+    for (auto* each = static_cast<Operation*>(first); each != nullptr; each = each->follower)
+      each->batch.rehearse(*item);
+    return TESSERA_KEEP;
+  };
+  tessera_request request = rehearsal_of(c_bytes(operation.batch.key()), rehearse_all, &operation);
+  const Time submitted_at = operation.submitted_at;
+  const Duration left = submitted_at + session_.shared.settings.timeout() - session_.channel.env().now();
+  request.timeout_ms = std::max<int64_t>(left / 1ms, 1);
+  operation.version = {};
+  note_running(operation);
+  operation.submitted_at = submitted_at;
+  if (left <= 0ns || session_.channel.backend().submit(request, operation) != TESSERA_OK)
+    operation.on_result(
+        {.status = TESSERA_UNAVAILABLE, .message = "the collection's pages were not fetched in time"});
 }
 
 bool Window::may_put_off(const Operation& operation) const {

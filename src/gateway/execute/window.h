@@ -129,6 +129,7 @@ class Window {
   bool choose_thread(Operation& operation, const tessera_request& request) const;
   void note_running(Operation& operation);
   void finish(Operation& operation, const tessera_result& result, size_t room = kMaxReplyBytes);
+  void fetch_pages(Operation& operation);
   bool may_put_off(const Operation& operation) const;
   size_t room_for_answer(const Operation& operation) const;
   void put_off(Operation& operation);

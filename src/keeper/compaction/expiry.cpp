@@ -1,6 +1,7 @@
 #include "keeper/compaction/expiry.h"
 
 #include "format/guard.h"
+#include "format/page_key.h"
 
 namespace tessera {
 namespace {
@@ -76,6 +77,9 @@ Task<bool> ExpirySweeper::reap_more() {
     } else if (is_pending(*record)) {
       reaper_.leftovers().note(slots[i], record->key);
       state.note_expiry(wall_ms + Leftovers::kNamedAgainAfterMs, 1, wall_ms);
+    } else if (is_page(record->key)) {
+      reaper_.orphans().note(record->key);
+      state.note_expiry(wall_ms + Orphans::kNamedAgainAfterMs, 1, wall_ms);
     } else if (record->expires_at_ms != 0) {
       state.note_expiry(record->expires_at_ms, records[i].bytes.size(), wall_ms);
     }

@@ -17,7 +17,8 @@ inline ClientSettings own_client_settings(const ShardOwner& owner) {
           .reread_servers = servers,
           .cluster_id = owner.geometry().cluster_id,
           .secret = owner.secret(),
-          .remembered_keys = 16};
+          .remembered_keys = 16,
+          .merges = false};
 }
 
 }  // namespace tessera

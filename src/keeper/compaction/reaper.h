@@ -8,6 +8,7 @@
 
 #include "keeper/compaction/leftovers.h"
 #include "keeper/compaction/majority_time.h"
+#include "keeper/compaction/orphans.h"
 #include "keeper/compaction/own_chunk.h"
 #include "keeper/space/segment_table.h"
 
@@ -34,6 +35,7 @@ class Reaper {
   void set_leaves_frames(bool leaves) { leaves_frames_ = leaves; }
   MajorityTime& time() { return time_; }
   Leftovers& leftovers() { return leftovers_; }
+  Orphans& orphans() { return orphans_; }
 
  private:
   struct Deletion {
@@ -53,6 +55,7 @@ class Reaper {
   SegmentTable& segments_;
   MajorityTime time_;
   Leftovers leftovers_{owner_};
+  Orphans orphans_{owner_};
   bool leaves_frames_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include "base/invariant.h"
 #include "format/guard.h"
 #include "format/offspring.h"
+#include "format/page_key.h"
 #include "keeper/compaction/save_slots.h"
 #include "keeper/space/placement.h"
 
@@ -33,6 +34,8 @@ void StripeWriter::note_record(ShardOwner& on, const Record& record, SlotAt slot
   move.expires_at_ms = record.expires_at_ms;
   move.is_pending = is_pending(record);
   if (move.is_pending) pending_.emplace_back(slot, record.key);
+  move.is_page = is_page(record.key) && !record.ghost;
+  if (move.is_page) pages_.push_back(record.key);
   if (move.from_log)
     move.deed = Deed::for_slot(KeyHash(record.key, on.geometry().hash_seed).identity(), slot.slot);
 }
@@ -45,6 +48,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
   moves.clear();
   expired_.clear();
   pending_.clear();
+  pages_.clear();
   dead_bytes_ = 0;
   const int64_t wall_ms = on.cluster_ms();
   std::vector<Move> already_moved;
@@ -163,6 +167,7 @@ void StripeWriter::hold_back(std::vector<Move>& moves) {
 Task<> StripeWriter::drop_expired() {
   if (reaper_ == nullptr) co_return;
   for (const auto& [seen, key] : pending_) reaper_->leftovers().note(seen, key);
+  for (const Bytes key : pages_) reaper_->orphans().note(key);
   if (expired_.empty()) co_return;
   co_await reaper_->reap(expired_);
   for (const Reaper::Key& key : expired_) moves_[key.origin].dropped = key.gone;
@@ -293,6 +298,7 @@ void StripeWriter::give_addresses(const SegmentTail::Run& run, std::span<Move> m
     if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
     if (move.is_pending && !TESSERA_MUTANT(keeper_forgets_intents))
       state.note_expiry(wall_ms + Leftovers::kNamedAgainAfterMs, 1, wall_ms);
+    if (move.is_page) state.note_expiry(wall_ms + Orphans::kNamedAgainAfterMs, 1, wall_ms);
     move.new_address = std::exchange(next, next + move.bytes.size());
   }
 }

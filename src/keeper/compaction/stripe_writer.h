@@ -63,6 +63,7 @@ class StripeWriter {
     bool dropped = false;  // It stays in the log, or its key has been deleted.
     uint8_t slice = 0;     // See label_for().
     bool is_pending = false;
+    bool is_page = false;
     Deed deed;
   };
 
@@ -109,6 +110,7 @@ class StripeWriter {
   std::vector<Move> moves_;
   std::vector<Reaper::Key> expired_;               // Those of them that seem to have.
   std::vector<std::pair<SlotAt, Bytes>> pending_;  // Those that a transaction has yet to finish, by key.
+  std::vector<Bytes> pages_;                       // Their keys.
   std::vector<RecordAddress> left_in_log_;
   Scratch data_room_;
   Scratch parity_room_;

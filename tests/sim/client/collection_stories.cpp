@@ -1,47 +1,10 @@
 // Commands on collections, as the library runs them.
 #include <fmt/format.h>
 
-#include "collection/packed.h"
-#include "sim/transaction/market.h"
+#include "sim/client/line.h"
 
 namespace tessera::sim {
 namespace {
-
-// Its request lasts as long as it does.
-class Line {
- public:
-  Line(Bytes key, std::initializer_list<Bytes> words, Bytes id = {}) : key_(key), id_(id) {
-    std::vector<tessera_bytes> all;
-    for (const Bytes word : words) all.push_back({word.data(), word.size()});
-    packed_.resize(collection::pack_words(all, {}));
-    collection::pack_words(all, packed_);
-    op_ = collection::find_command(*words.begin())->writes() ? TESSERA_COLLECTION_CHANGE
-                                                             : TESSERA_COLLECTION_GET;
-  }
-
-  tessera_request request(uint32_t timeout_ms = 0) const {
-    tessera_request made = step(op_, key_, packed_);
-    made.request_id = {id_.data(), id_.size()};
-    made.timeout_ms = timeout_ms;
-    return made;
-  }
-
- private:
-  Bytes key_;
-  Bytes id_;
-  std::string packed_;
-  tessera_op op_;
-};
-
-// The strings of a reply, end to end.
-std::string text_of(const Answer& answer) {
-  expect(answer.status == TESSERA_OK, "a command succeeds: " + answer.message);
-  std::string text;
-  tessera_element element;
-  for (Bytes rest = answer.value; collection::take_element(rest, element);)
-    text += Bytes(element.bytes.data, element.bytes.size);
-  return text;
-}
 
 std::string list_in(Trader& trader, Bytes key) {
   return text_of(trader.call(Line(key, {"lrange", "0", "-1"}).request()));
@@ -93,7 +56,7 @@ void two_lists_change_together_through_a_failover(Stage& stage) {
   for (int round = 0; round < kRounds; ++round) {
     const std::array<std::string, 2> ids{fmt::format("ann{}", round), fmt::format("bo{}", round)};
     const auto trade = [&](size_t who) {
-      const Bytes name = Bytes(ids[who]).substr(0, 1);
+      const std::string name = ids[who].substr(0, 1);
       const Line one("one", {"rpush", name});
       const Line other("other", {"rpush", name});
       return (who == 0 ? ann : bo)

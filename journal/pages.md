@@ -1,0 +1,59 @@
+# The pages of large collections
+
+A collection in one value took 4,500 writes a second at 10,000 fields, and ended at 1 MiB. [An earlier entry](collections.md#pages) chose levels of pages that never change, with signed counts for exact ranks, and modelled their rules. This one says what building them changed.
+
+## What differs from the first design
+
+| first design | built | why |
+|---|---|---|
+| A life's id and a floor, which a sweeper raises | A merge first writes a **claim** with its level's random id into the head. | It does the work of rules 2, 4 and 7 of the model. A sweep then only reads the head, and eight gateways do not all merge the same levels. It costs one more update, which shares a record with users' writes or with the last merge's end. |
+| Names in the order of their bytes | In the order of a hash | A cursor of 53 bits can then name a place that no removal shifts, so `HSCAN` misses nothing. Comparisons are of integers. |
+| An entry counts plus or minus one | It may also count zero. | Overwriting a field would otherwise store its old value again. |
+| Lists by position | By labels that leave room between them | `LINSERT` and `LREM` then shift nothing, and a list is one more index. |
+| A trimming mark for queues | A floor and a ceiling for the keys' numbers | A pop starts its walk there. Past 128 removals in a row, it searches by rank instead. |
+| A command turns a whole head into a paged one. | The background does. | Only the library then knows the threshold, the level and what is archived. |
+
+## Commands that miss a page
+
+Commands are functions that run inside a plan, a transaction or Lua, so they cannot wait. Coroutines would have had to reach through all three. Instead a miss is noted in the cache, and the library discards that run whatever it returned. So a script cannot catch a miss, and the gateway's writes needed no change. The key's later writes wait in the line that intents already use.
+A read stays with the head that it has, and reads it again only if a page has gone. Under a busy writer each new head names a new level, so a reader that always began again might never end.
+
+## Orphans
+
+| option | why not, or what it costs |
+|---|---|
+| Pages that expire unless they are renewed | Renewing rewrites them all, and a backup would lose them. |
+| A catalogue of levels | A restore of one key would have to merge into it. |
+| One marker page for each level | A stalled merge can write pages after the sweep has taken its marker. |
+| **Each keeper remembers the pages that it moves** | It takes 4 bytes a page, and one get of each head every 15 s. A segment with pages is read again every 15 minutes, for a keeper that has forgotten. |
+
+A restore was the hard case, since its parts may write a page hours before the head. New ids would break a refill of some lost pages. Heads first would not hold across machines. So a restored page carries a time, and a sweep deletes by an update that looks at it. A restore that takes over a day can lose pages, which then answer "lost".
+
+`restore --at` takes each shard at its own moment, so a head may be a second ahead of its pages or behind them. An archived collection therefore does not begin to have pages. One that had them first follows the model's rules for syncs.
+
+## Speed
+
+The first version copied the head for each command, as a whole head does. A plan of 800 pipelined `ZINCRBY`s grew it to over 100 KB, and copying and page faults took about half of the gateway's time: 53 µs a command. A plan now parks the changes beside a short head (`src/collection/parking.h`). That, a smaller table of pages and a guessed start for searches together gave 25 µs. Both runs were on a machine with a load average over 75.
+
+## Where they meet other features
+
+The head is a value, so [the rows for collections](collections.md#where-they-meet-other-features) hold for it. These are the rest.
+
+| it meets | enforced by | test |
+|---|---|---|
+| A failover | A page's put and a merge's steps are ordinary writes, and are safe to repeat. | `ABoardKeepsEachIncrementThroughAFailover` |
+| Its client's death or pause | the claim, and `Orphans` | `AMergingClientDies`, `AMergeStallsBesideASweep`, `AMergeOutlastsItsClaim` |
+| An unknown outcome, a request id | `Planner::judge_run` discards a run before it spends or declines an id. | that failover story, `EachKindOfRequestFetchesWhatItLacks` |
+| The client's other requests | `Transactions::hold` | the four `APaged…AnswersAsAWholeOne`, `AMissingPageIsLost` |
+| An intent | A merge's update waits like any write. Steps that read run before the commit. | the same stories |
+| Expiry, a wrong clock | Only the head expires. A claim's time serves only for progress. | `AnExpiredBoardLeavesNoPage`. No wrong clock was tried. |
+| A delete and a new life | The claim goes with the head. | `PagesAgainstRedis` |
+| Folding, cleaning, a rehash, a split | Pages are keys. | Folding in every story. The others were not tried. |
+| The archive, a power cut | `PageHost::sync`, `Merges::is_due` | `TheArchiveAlwaysHasAHeadsPages` |
+| A backup, a restore, a loss | `save_paged`, `is_spared`, `without_claims`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. No refill after a partial loss was tried. |
+| A full cluster, overload | `shrinks`. Page writes are charged to their shard's admission. | `AFullClusterTakesRemovalsFromPages` |
+| No keeper, no etcd | Merges wait as puts do. | |
+| Programs of 0.4.0 | `Planner::check_format` | `HeadsAndHiddenKeysWaitForTheUpgrade` |
+| A slow poller, the I/O thread, bindings | The store does it all, inside its polls. A flush or a close waits for small merges. | |
+| Encryption and rights | A page's key has its collection's name. | |
+| Ten times the size | A command visits about two levels for each threefold growth. The cache has a limit, and so has one command. | `WhatWouldWriteTooMuchIsRefused` |

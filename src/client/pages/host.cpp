@@ -1,0 +1,136 @@
+#include "client/pages/host.h"
+
+#include "client/syncs.h"
+#include "client/transaction/transactions.h"
+#include "format/page_key.h"
+#include "words/refusal.h"
+
+namespace tessera {
+namespace {
+
+using collection::Page;
+using collection::PageId;
+
+constexpr Cause kPageLost{TESSERA_LOST,
+                          "a page of the collection is lost; restore the key, put it or delete it"};
+
+}  // namespace
+
+PageHost::PageHost(Engine& engine, Cluster& its_cluster, Syncs& syncs)
+    : cluster(its_cluster),
+      env(cluster.env()),
+      thresholds{cluster.settings().page_bytes},
+      cache(cluster.settings().page_cache != nullptr
+                ? cluster.settings().page_cache
+                : std::make_shared<collection::PageCache>(cluster.settings().page_cache_bytes)),
+      engine_(engine),
+      syncs_(syncs) {}
+
+Task<Reading> PageHost::read(Bytes key, Time deadline) {
+  Readings readings;
+  co_await engine_.transactions().resolver().read_all({&key, 1}, {deadline}, readings);
+  co_return std::move(readings.front());
+}
+
+Task<> PageHost::fetch(Bytes name, PageId id, Time deadline, Fetch& result) {
+  result = {{}, cache->share(id)};
+  if (result.page) co_return;
+  const auto [place, is_new] = flights_.try_emplace(id);
+  if (is_new) place->second = std::make_shared<Flight>(Signal(env));
+  const std::shared_ptr<Flight> flight = place->second;
+  if (is_new) tasks_.spawn(fly(key_of_page(name, id.level, id.number), id, flight));
+  while (!flight->result && env.now() < deadline) co_await flight->landed.wait_at_most(deadline - env.now());
+  result = flight->result.value_or(Fetch{kNoAnswer});
+}
+
+Task<> PageHost::fly(std::string key, PageId id, std::shared_ptr<Flight> flight) {
+  const RequestBudget::Breadth breadth(engine_.budget(), 2);
+  const Reading found = co_await read(key, usual_deadline());
+  Fetch& result = flight->result.emplace(found.cause);
+  try {
+    if (found.cause.status == TESSERA_OK) {
+      result.page =
+          std::make_shared<Page>(id, std::string(found.contents.present ? found.contents.value : ""));
+      cache->add(result.page, now_ms());
+    }
+  } catch (const Refusal&) {
+    result.cause = kPageLost;
+  }
+  flights_.erase(id);
+  flight->landed.notify();
+}
+
+Task<Cause> PageHost::write(std::unique_ptr<Submission> request, Time deadline) {
+  Countdown countdown{1, Signal(env)};
+  Errand errand{&countdown};
+  request->errand = &errand;
+  request->internal = request->is_own = true;
+  request->submitted = env.now();
+  request->deadline = deadline;
+  engine_.budget().charge(*request);
+  engine_.start(std::move(request));
+  co_await countdown.zero.wait();
+  co_return errand.cause;
+}
+
+Task<bool> PageHost::put(Bytes name, std::shared_ptr<const Page> page) {
+  const std::string key = key_of_page(name, page->id.level, page->id.number);
+  cache->add(page, now_ms());
+  for (const Time deadline = usual_deadline(); env.now() < deadline;) {
+    auto request = std::make_unique<Submission>(
+        TESSERA_PUT, 0, Record{.expires_at_ms = kPageExpiry, .key = key, .value = page->stored()},
+        KeyHash(key, cluster.geometry().hash_seed));
+    request->expires_at_ms = kPageExpiry;
+    const Cause cause = co_await write(std::move(request), deadline);
+    if (cause.status != TESSERA_UNKNOWN) co_return cause.status == TESSERA_OK;
+  }
+  co_return false;
+}
+
+Task<Cause> PageHost::update(Bytes key, tessera_update_fn function, void* context) {
+  for (const Time deadline = usual_deadline();;) {
+    auto request = std::make_unique<Submission>(TESSERA_UPDATE, 0, Record{.key = key},
+                                                KeyHash(key, cluster.geometry().hash_seed));
+    request->update = function;
+    request->update_context = context;
+    request->keeps_expiry = true;
+    Cause cause = co_await write(std::move(request), deadline);
+    if (cause.status < kLacksPages) co_return cause;
+    if (env.now() >= deadline) co_return kOutrun;
+    Resolver& resolver = engine_.transactions().resolver();
+    std::optional<TransactionId> lost;
+    cause = co_await (cause.status == kCrowded ? resolver.sweep(key, deadline, 0ms)
+                                               : resolver.clear(key, {deadline}, lost));
+    if (cause.status != TESSERA_OK) co_return cause;
+  }
+}
+
+Task<bool> PageHost::sync(Bytes name) {
+  if (!may_archive(name) || TESSERA_MUTANT(pages_skip_the_archive)) co_return true;
+  Countdown countdown{1, Signal(env)};
+  Errand errand{&countdown};
+  syncs_.start({.key = std::string(name),
+                .submitted = env.now(),
+                .deadline = usual_deadline(),
+                .since = engine_.abandoned().loss_marks().mark(),
+                .all_shards = true,
+                .errand = &errand},
+               {name, cluster.geometry().hash_seed});
+  if (countdown.left > 0) co_await countdown.zero.wait();
+  // It is invalid if the key turns out not to be archived.
+  co_return errand.cause.status == TESSERA_OK || errand.cause.status == TESSERA_INVALID;
+}
+
+bool PageHost::may_archive(Bytes name) {
+  return cluster.may_archive({name, cluster.geometry().hash_seed}, name);
+}
+
+int64_t PageHost::now_ms() const { return cluster.peers().sender().clock().unix_ms(env.now()); }
+
+Time PageHost::usual_deadline() const {
+  return env.now() + std::max<Duration>(cluster.settings().timeout, kTidyUpLimit);
+}
+
+Word PageHost::new_id() { return engine_.transactions().resolver().new_id().word; }
+
+}  // namespace tessera

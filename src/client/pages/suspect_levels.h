@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tessera {
+
+// Some pages of a level that its collection may no longer need.
+struct SuspectLevel {
+  Word id;
+  std::vector<uint32_t> pages;
+};
+using SuspectLevels = std::vector<SuspectLevel>;
+
+}  // namespace tessera

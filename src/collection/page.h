@@ -1,0 +1,142 @@
+// The pages of levels, and those that a client has in memory. Widths are in bytes.
+//
+//   order 1 | the position of its first entry in its tree 8 | the sum of the marks before that 8 | a run
+//
+// Commands never wait. One that misses a page notes that here, and throws. Its caller then discards the run,
+// fetches what was missed, and runs the command again.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <unordered_map>
+
+#include "base/random.h"
+#include "collection/parking.h"
+
+namespace tessera::collection {
+
+struct PageId {
+  Word level;
+  uint32_t number = 0;
+
+  friend bool operator==(const PageId&, const PageId&) = default;
+  struct Hash {
+    size_t operator()(const PageId& id) const noexcept {
+      return mix(id.level.low + id.number) ^ id.level.high;
+    }
+  };
+};
+
+class Page {
+ public:
+  // Throws a Refusal unless the bytes have that form.
+  Page(PageId its_id, std::string stored);
+  Page(const Page&) = delete;
+  // What comes before the run.
+  static std::string heading(Order order, uint64_t position, int64_t weight);
+
+  Bytes stored() const { return stored_; }
+  size_t held_bytes() const { return held_bytes_; }
+  Key key(size_t at) const { return {numbers_[at], rest_of(order_, entry_of(run[at]))}; }
+  bool has_number(size_t at, uint64_t number) const { return numbers_[at] == number; }
+  // With that key too, if `through`.
+  size_t count_before(const Key& key, bool through) const;
+  // Of all the tree's entries before this one.
+  int64_t weight_before(size_t at) const { return weight_ + weights_[at]; }
+  // Of a page above the leaves. Its children have consecutive numbers.
+  Branch branch(size_t at) const;
+  uint64_t child(size_t at) const { return first_child_ + at; }
+
+  const PageId id;
+  Run run;
+  uint64_t position = 0;
+
+ private:
+  friend class PageCache;
+
+  const std::string stored_;
+  Order order_;
+  int64_t weight_ = 0;
+  uint64_t first_child_ = 0;
+  uint64_t least_ = 0;
+  double spread_ = 0;  // Entries for each number between the least and the greatest.
+  std::vector<uint64_t> numbers_;
+  std::vector<int32_t> weights_;
+  size_t held_bytes_ = 0;
+  mutable uint64_t last_run_ = 0;
+};
+
+// What a run of commands has lacked of one collection.
+struct Want {
+  std::string name;
+  std::vector<PageId> pages;
+  bool room = false;  // The head is too long until its changes have gone to a level.
+};
+
+// No page changes, so none needs checking. It is for one thread.
+class PageCache {
+ public:
+  explicit PageCache(uint64_t most_bytes) : most_bytes_(most_bytes) {}
+
+  // ---- For commands ----
+
+  // Null if it is not here. It lasts until the next add() or drop(). Both throw a Refusal if the run would
+  // need more pages than can be held.
+  const Page* find(PageId id);
+  void expect_bytes(uint64_t bytes) const;
+  Want& want(Bytes name);
+  const Parking* parking() const { return parking_; }
+
+  // ---- For their callers ----
+
+  // A run with parked changes has only that one collection.
+  void begin_run(const Parking* parking = nullptr) {
+    parking_ = parking != nullptr && !parking->empty() ? parking : nullptr;
+    ++run_;
+    run_bytes_ = 0;
+    wants_.clear();
+  }
+  std::vector<Want>& wants() { return wants_; }
+  bool has_missed() const {
+    return std::ranges::any_of(wants_, [](const Want& each) { return !each.pages.empty(); });
+  }
+
+  std::shared_ptr<const Page> share(PageId id) const;
+  void add(std::shared_ptr<const Page> page, int64_t now_ms);
+  void drop(PageId id);
+
+ private:
+  // A page that has been used since it joined the line goes to its end again.
+  struct Place {
+    PageId id;
+    uint64_t last_run;
+    int64_t since_ms;
+  };
+
+  // Pages of one level with neighbouring numbers. So the table stays small enough for the processor's cache.
+  struct Row {
+    static constexpr uint32_t kPages = 64;
+    std::array<std::shared_ptr<const Page>, kPages> pages;
+    uint32_t count = 0;
+  };
+
+  static PageId row_of(PageId id) { return {id.level, id.number / Row::kPages}; }
+  const std::shared_ptr<const Page>* place_of(PageId id) const;
+
+  uint64_t most_bytes_;
+  uint64_t bytes_ = 0;
+  std::unordered_map<PageId, Row, PageId::Hash> rows_;
+  std::deque<Place> line_;
+  uint64_t run_ = 1;
+  uint64_t run_bytes_ = 0;
+  std::vector<Want> wants_;
+  const Parking* parking_ = nullptr;
+};
+
+// Where a command finds one collection's pages.
+struct Shelf {
+  PageCache* cache = nullptr;
+  Bytes name;
+};
+
+}  // namespace tessera::collection

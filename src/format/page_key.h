@@ -1,0 +1,31 @@
+// How the pages of large collections are stored. See "Collections" in docs/formats.md.
+#pragma once
+
+#include "format/hidden_key.h"
+
+namespace tessera {
+
+inline std::string key_of_page(Bytes name, Word level, uint32_t number) {
+  return hidden_key(Hidden::kPage, name, level, number);
+}
+constexpr bool is_page(Bytes key) { return is_hidden(key) && !is_ring(key); }
+inline HiddenKeyTail tail_of(Bytes hidden) {
+  HiddenKeyTail tail;
+  hidden.copy(mutable_bytes_of(tail).data(), kHiddenKeyTailBytes, TESSERA_MAX_KEY_BYTES);
+  return tail;
+}
+
+// It never comes. But its slot then says that the record has one, so keepers look at it now and then.
+constexpr int64_t kPageExpiry = INT64_MAX;
+
+// A restore may write a page long before its head, even on another machine. So nobody deletes such a page for
+// a day. Its expiry, which never comes either, says until when.
+constexpr int64_t kSparedFromMs = int64_t{1} << 62;
+constexpr int64_t expiry_of_restored_page(int64_t now_ms) {
+  return kSparedFromMs + now_ms + (int64_t{24} * 3600 * 1000);
+}
+constexpr bool is_spared(int64_t expires_at_ms, int64_t now_ms) {
+  return expires_at_ms != kPageExpiry && expires_at_ms > kSparedFromMs + now_ms;
+}
+
+}  // namespace tessera
