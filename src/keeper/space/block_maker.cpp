@@ -57,7 +57,8 @@ Task<BlockMaker::Result> BlockMaker::make_more(Env& env, SegmentReader& reader, 
       std::max<uint64_t>(std::min(flow.bytes / kPartsOfAFlow, kMostRead / segment_.k) / cell_bytes_, 1);
   Flight flight{.moved = Signal(env), .checked = first};
   TaskGroup parts(env);
-  for (const Time began = env.now(); next_ < end && flight.result == Result::kGood && goes_on();) {
+  for (const Time began = env.now();
+       next_ < end && flight.result == Result::kGood && (next_ == first || goes_on());) {
     if (flight.parts == kPartsOfAFlow || next_ - flight.checked > flow.most_unanswered) {
       co_await flight.moved.wait();
     } else if (const Time due = began + time_for(next_ - first, flow.bytes_per_s); env.now() < due) {

@@ -24,8 +24,8 @@ class BlockMaker {
   // However busy the links are, it decodes `least_bytes_per_s`.
   Task<Result> make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch,
                          uint64_t least_bytes_per_s = 0);
-  // Decodes the flow's bytes, which the block must have left, and does not give way. It begins no more parts
-  // once `goes_on` is false.
+  // Decodes the flow's bytes, which the block must have left, and does not give way. After the first part, it
+  // begins no more once `goes_on` is false.
   Task<Result> make_more(Env& env, SegmentReader& reader, Flow flow, std::function<bool()> goes_on);
 
  private:
