@@ -39,6 +39,18 @@ Thousands of `SET`s a second, for 50 connections with pipelines of 64 and values
 So `RecentWriters` notes who last wrote each key. A run ends before a key that another connection has just written, and a connection makes none while that is true of over 3% of its keys. On 10 and 1,000 keys that left 1 and 45 runs in a second.
 Rivals behind other gateways show only in the time, so `RunPolicy` also pauses all runs once they have lost what earlier ones saved.
 
+## Many pipelines
+
+A run doubles the writes, and saves round trips. Where many connections write at once the library batches their single writes, and the processor is the limit. With 25 pipelines on each of two threads:
+
+| value | no runs | always runs | only while size times pipelines is small (chosen) |
+|---|---|---|---|
+| 100 B | 62 to 74 | | 102 to 115, still in runs |
+| 1,200 B | 70, 76 | 53, 46 | 71 to 94, beside 66 to 102 without |
+| 4,000 B | 49, 43 | 37, 33 | 43, 36, beside 39, 36 without |
+
+With 100 pipelines on each thread, runs of 100 bytes gained nothing. One connection doubles its rate even at 4,000 bytes. Going by the number of pipelines at the moment, and not by its recent peak, let an eighth of the commands into runs, and cost 15% more processor time.
+
 ## Where it meets the rest
 
 The tests are in `tests/gateway/runs_test.cpp`, and the stories in `tests/sim/transaction/fault_stories.cpp`.

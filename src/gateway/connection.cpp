@@ -212,6 +212,7 @@ void Connection::pump() {
   window_.retire(out_);
   look_for_short_pause();
   start_commands();
+  run_.note_pipeline(is_next_ && ledger_.is_writes_turn());
   if (end_of_input_ || has_noted_close_ || (!reading_ && session_.shared.closes.has_found(session_.id)))
     note_close();
   doubt_write_if_read_late();

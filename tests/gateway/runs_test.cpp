@@ -112,6 +112,18 @@ TEST(RunsAndRivals, OneEndsBeforeAKeyThatAnotherConnectionIsWriting) {
   EXPECT_THAT(replies(client, 12), testing::Each(kOk));
 }
 
+TEST_F(Runs, AmongManyPipelinesOnlySmallValuesMakeOne) {
+  std::deque<RawClient> crowd;
+  for (int i = 0; i < 24; ++i)
+    send(crowd.emplace_back(connect_unguarded(gateway)), sets(fmt::format("held:{}:", i), 2));
+  wait_for_commands(gateway, 1 + (2 * 24));
+  pipeline(redis, sets("large", 6, std::string(2000, 'v')));
+  expect_runs(0, 0);
+  pipeline(redis, sets("small", 6));
+  expect_runs(1, 0);
+  release_the_store();
+}
+
 TEST_F(Runs, ARefusedOneGoesCommandByCommand) {
   const Lines all = pipeline(redis, sets("a", 4) + Lines{"SET full:b 1", "INCR n", "INCR n"} + sets("c", 4));
   EXPECT_THAT(all, testing::ElementsAre(kOk, kOk, kOk, kOk, is_error("OOM"), integer(1), integer(2), kOk, kOk,

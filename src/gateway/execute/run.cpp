@@ -16,6 +16,35 @@ constexpr size_t kStepsOfSeveralKeys = 3;
 // More reads in a row than this, or writes of one key, are quick enough by themselves.
 constexpr size_t kLongestStep = 8;
 
+// Many pipelines of single writes share their round trips as a run does, at half its cost. So a command joins
+// a run only if its size, with that of a write's fixed work, times the pipelines of its thread is within
+// this.
+constexpr size_t kMostCrowdBytes = 28 * kKiB;
+constexpr size_t kFixedBytes = 800;
+
+// A thread's pipelines that are writing. Many pause together for their clients, so it goes by the recent
+// peak.
+class Crowd {
+ public:
+  void change(bool was_writing, bool is_writing) {
+    count_ = count_ + (is_writing ? 1 : 0) - (was_writing ? 1 : 0);
+  }
+  size_t size(Time now) {
+    if (count_ < peak_ && now < peak_at_ + kMemory) return peak_;
+    peak_at_ = now;
+    return peak_ = count_;
+  }
+
+ private:
+  static constexpr Duration kMemory = 100ms;
+
+  size_t count_ = 0;
+  size_t peak_ = 0;
+  Time peak_at_;
+};
+
+thread_local Crowd crowd;
+
 // Null unless the words are a command that does in an EXEC just what it does alone.
 const Command* command_for_run(const Envelope& envelope) {
   if (envelope.id) return nullptr;
@@ -52,6 +81,8 @@ class Steps {
 
 }  // namespace
 
+void Run::note_pipeline(bool is_writing) { crowd.change(std::exchange(is_writing_, is_writing), is_writing); }
+
 bool Run::begin(Bytes input) {
   if (refused_commands_ > 0 || session_.shared.settings.unordered || !session_.rivalry.allows_run() ||
       session_.memory.is_short() || !session_.shared.runs.allows(session_.channel.env().now()) ||
@@ -68,10 +99,13 @@ void Run::gather(Bytes input) {
   Attempt& run = *attempt_;
   Parser parser;
   Steps steps;
+  const size_t pipelines = crowd.size(session_.channel.env().now());
   boost::container::small_vector<size_t, TESSERA_MAX_TRANSACTION_KEYS> hashes;
   for (size_t at = 0; run.commands.size() < kMostCommands; parser.next()) {
     const Parser::Step step = parser.parse(input.substr(at), kSmall);
-    if (step.kind != Parser::Kind::kCommand || step.bytes > kSmall.command_bytes) return;
+    if (step.kind != Parser::Kind::kCommand || step.bytes > kSmall.command_bytes ||
+        (step.bytes + kFixedBytes) * pipelines > kMostCrowdBytes)
+      return;
     const Envelope envelope(parser.args(input.substr(at)));
     const Command* command = command_for_run(envelope);
     if (command == nullptr || session_.rights.refusal(*command, envelope) != nullptr) return;

@@ -21,6 +21,10 @@ class Run final : Waiter {
 
   // `wake` is armed when the run has its result.
   Run(Session& session, Timer& wake) : session_(session), wake_(wake) {}
+  ~Run() { note_pipeline(false); }
+
+  // Whether the connection has a run, or a write that waits for its earlier commands.
+  void note_pipeline(bool is_writing);
 
   // `input` starts with the write whose turn it is, which the guard has let pass. The connection has nothing
   // in flight. Returns whether that write and some commands behind it have gone to the store.
@@ -60,6 +64,7 @@ class Run final : Waiter {
   Session& session_;
   Timer& wake_;
   std::unique_ptr<Attempt> attempt_;
+  bool is_writing_ = false;
   size_t refused_commands_ = 0;  // Those that are still to go by themselves.
 };
 

@@ -46,5 +46,6 @@ with Cluster(memory="256MiB", shards=1) as cluster:
     saver.join()
 wrong = [reply for reply in replies if reply != b"old"]
 verdict(
-    not wrong, f"{len(wrong)} of {len(replies)} GETs failed, and the slowest took {slowest:.2f} s {wrong[:1]}"
+    not wrong and slowest < 1,
+    f"{len(wrong)} of {len(replies)} GETs failed, and the slowest took {slowest:.2f} s {wrong[:1]}",
 )
