@@ -24,6 +24,8 @@ My first rig was VDE's wirefilter. Under bulk traffic its 60 ms became 300 to 2,
 Arrears of over 100 ms leave evenly within 200 ms, in at least 32 parts that are checked in their order. Those of over a second are forgiven, and so are all while writers wait for the shard's folds, since the keeper's own link may then be what is short. At most 400 ms of the reserve is unanswered. These four times are guesses, and were not varied.
 A step of an index copy is now as large as the time since the last one calls for.
 
+At first a flow began no part at all if the shard was disturbed. Its step, which goes on until it has made something, then went round for ever. Seed 1116 of the profile `wide` found that, after 200 mixed seeds had not. `AFlowThatMayNotGoOnStillMakesOnePart` is its test.
+
 ## Results
 
 ```sh
@@ -57,6 +59,8 @@ Each row is three runs, on eight cores of a quiet machine. About 100 MB were los
 - **Links this slow overstate fixed costs.** In that smaller run, keepers took half of what servers sent even before the crash. By arithmetic, most of it is each shard's reading of the extent and chunk tables, which would be under 1% of a link of 25 Gbit/s.
 
 What to try next is more shards for each server, so that a dead server's homes go to more heirs. With two parity blocks a rebuild could also leave the heirs out of its sources. Neither was tried.
+
+Where the keepers' links cannot carry the reserve, one run of each build showed no harm to clients (`--keys 800000 --rate 40000 --mbit 500 --keeper-mbit 130 --tune=--link-mbit=500`). The later p99 was 6.4 ms before and 6.7 after, and the logs held up to 25 and 44 MiB.
 
 By arithmetic, the reserve rebuilds a third of a link's rate in a wide group of 40. So 170 GB take 3 minutes on links of 25 Gbit/s, and 17 on 4. No run has had that size.
 

@@ -11,7 +11,7 @@
 **Cost.** That is one READ of up to 128 KiB before a growth. An index that is skewed by placed keys still goes by the guess.
 
 **What remains.** On an overloaded server each of the keeper's round trips takes 100 to 250 ms, so a rehash pauses the shard for 1 to 1.8 s. Puts that have already waited a second or two for the log then start again, among all that were accepted meanwhile.
-They pass a deadline of 4 s in about one seed of ten.
+They pass a deadline of 4 s in about one seed of ten, and at the last count in 2 of 30.
 
 **Tried, and taken out.** None of these ended the failures, alone or together. Each trial had about 20 seeds.
 

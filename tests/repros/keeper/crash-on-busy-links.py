@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open long quiet
+# Marks: long quiet
 """Where the network is the limit, as in a real fleet, service is normal again 10 s after a home's crash.
 
 Each server and keeper has a link of 250 Mbit/s, of which the load takes about half. With --silent the home is

@@ -153,6 +153,20 @@ TEST_F(Jobs, ARebuildRestoresTheBlockOfALostServer) {
   EXPECT_EQ(folded_value(slot), std::string(300, 's'));
 }
 
+// A rebuild's step goes on until it has made something, so it would never wait or end.
+TEST_F(Jobs, AFlowThatMayNotGoOnStillMakesOnePart) {
+  for (const char* key : {"sword", "shield", "bow"}) put(key, std::string(300, 's'));
+  fold_all();
+  const Segment& segment = segments.all().begin()->second.segment;
+  ASSERT_GT(segment.stripes, 1);
+  const uint64_t cell = owner.geometry().cell_bytes;
+  BlockMaker maker(owner.geometry(), owner.shard(), segment, 0, true, segment.columns[0]);
+  const Flow flow{.bytes = 2 * cell, .bytes_per_s = kMiB, .most_unanswered = kMiB};
+  EXPECT_EQ(cluster.run(maker.make_more(owner.env(), owner.reader(), flow, [] { return false; })),
+            BlockMaker::Result::kGood);
+  EXPECT_EQ(maker.bytes_made(), cell);
+}
+
 TEST_F(Jobs, ABlockThatIsRepairedWhileItMovesIsCopiedAgain) {
   const SlotAt sword = put("sword", "sharp");
   fold_all();
