@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#define K(n, d) ([] { static const long v = getenv(#n) ? atol(getenv(#n)) : d; return v; }()) //TMP
 namespace tessera {
 namespace {
 
@@ -12,8 +13,19 @@ constexpr Duration kLimitLasts = 5s;
 constexpr int kBehind = 3;
 // A connection on a full link can stand still for seconds, which only other shards can tell from a pause.
 constexpr int kStuck = 10;
+// A pause interrupts a service. A shard that has ended nothing yet has shown none.
+#define kUnserved K(UNS, 5)
+#define kMostShrinking K(SHR, 4)
 
 }  // namespace
+
+uint64_t Allowance::Terms::spare_after(Duration wait) const {
+  return wait <= longest ? spare : std::max<uint64_t>(spare * longest / wait, (spare + kMostShrinking - 1) / kMostShrinking);
+}
+
+bool Allowance::waits_for_servers(const Terms& terms) const {
+  return terms.replies_are_late || (K(SIL,1) && terms.home_is_silent && (is_wary() || ended_ == 0));
+}
 
 // It lasts for as long as it refuses, or all that a caller has queued behind it would come at once.
 bool Allowance::has_lapsed(Time now) const { return now >= std::max(behind_at_, refused_at_) + kLimitLasts; }
@@ -29,12 +41,14 @@ bool Allowance::look(Time now, Holding holding, const Terms& terms) {
   if (has_moved || due_ == 0) moved_at_ = now;
   if (due_ > 0) {
     const Duration took = now - began_;
-    const bool is_no_pause =
-        terms.has_queue || (terms.others_are_overloaded && took >= kStuck * terms.wanted);
+    const bool is_no_pause = terms.has_queue ||
+                             (terms.others_are_overloaded && took >= kStuck * terms.wanted) ||
+                             (ended_before_ == 0 && took >= kUnserved * terms.wanted);
     // Under a load of five times the capacity, each whole lap would take five times as long as the last.
     const bool is_outgrown = took >= terms.wanted && holding.held > due_ + (due_ / 2);
+    const bool is_plain = K(EAR, 1) && is_no_pause && !is_overloaded() && took >= terms.wanted;
     const bool ends_early =
-        terms.replies_are_late ? is_outgrown && (has_moved || is_no_pause) : took >= terms.wanted;
+        waits_for_servers(terms) ? is_plain || (is_outgrown && (has_moved || is_no_pause)) : took >= terms.wanted;
     if (ended_ - ended_before_ < due_ && !ends_early) return has_moved;
     if (!std::exchange(is_excused_, false)) judge_lap(now, holding.held, terms, is_no_pause);
   }
@@ -46,9 +60,9 @@ bool Allowance::look(Time now, Holding holding, const Terms& terms) {
 
 void Allowance::judge_lap(Time now, uint64_t held, const Terms& terms, bool is_no_pause) {
   const Duration took = now - began_;
-  if (2 * took < terms.wanted || !terms.replies_are_late) return note_quick_lap(now, kNoLimit, terms.wanted);
+  if (2 * took < terms.wanted || !waits_for_servers(terms)) return note_quick_lap(now, kNoLimit, terms);
   const uint64_t in_time = (ended_ - ended_before_) * terms.wanted / took;
-  if (took < terms.wanted) return note_quick_lap(now, terms.spare + in_time, terms.wanted);
+  if (took < terms.wanted) return note_quick_lap(now, terms.spare + in_time, terms);
 
   if (has_lapsed(now)) {
     limit_ = kNoLimit;
@@ -60,15 +74,15 @@ void Allowance::judge_lap(Time now, uint64_t held, const Terms& terms, bool is_n
   } else if (!is_overloaded()) {
     laps_behind_ = 0;
   }
-  if (is_overloaded()) limit_ = terms.spare + in_time;
+  if (is_overloaded()) limit_ = terms.spare_after(took) + in_time;
 }
 
-void Allowance::note_quick_lap(Time now, uint64_t fitting, Duration wanted) {
+void Allowance::note_quick_lap(Time now, uint64_t fitting, const Terms& terms) {
   if (now >= refused_at_ + kLimitLasts) limit_ = kNoLimit;
   if (!is_wary() || !is_overloaded()) laps_behind_ = 0;
   // A client that shares a processor is quick for a moment whenever its turn comes, so it gets one step.
-  if (!is_wary() || fitting <= limit_ || now < widened_at_ + wanted) return;
-  limit_ = std::min(fitting, 2 * limit_);
+  if (!is_wary() || fitting <= limit_ || now < widened_at_ + terms.wanted) return;
+  limit_ = std::min(fitting, 2 * std::max(limit_, terms.spare));
   widened_at_ = now;
 }
 

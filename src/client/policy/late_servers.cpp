@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "client/routing/cluster.h"
 
+#define K(n, d) ([] { static const long v = getenv(#n) ? atol(getenv(#n)) : d; return v; }()) //TMP
 namespace tessera {
 namespace {
 
@@ -109,7 +110,8 @@ bool LateServers::has_long_queue(Shard& shard, Use use, Time now) const {
   const Duration longest = shard.log().recovers(now) ? kLongQueueAfterAPause : kLongQueue;
   // A reply that is still owed was not merely left unread by an owner that polls seldom.
   const Link* const home = shard.latest_route()->home().peer->current();
-  if (common_queue_ > longest && home != nullptr && home->owed_for(now) > longest / 2) return true;
+  const Duration common = longest * K(LQ, 50) / 100;
+  if (common_queue_ > common && home != nullptr && home->owed_for(now) > common / 2) return true;
   const std::span copies(shard.latest_route()->replicas);
   return std::ranges::any_of(use == Use::kRead ? copies.first(1) : copies, [&](const Replica& copy) {
     const auto found = late_.find(copy.peer);

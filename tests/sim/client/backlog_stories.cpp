@@ -38,12 +38,12 @@ class Game {
 
   // The tallies are then of these ticks alone.
   void play(int ticks, uint64_t percent_of_puts) {
-    on_slow = elsewhere = {};
+    on_slow = elsewhere = gets = puts = {};
     for (; ticks > 0; --ticks) {
       for (ClientProcess* client : clients_) {
         for (int i = 0; i < 100; ++i) {
-          const bool puts = stage_.world.dice.below(100) < percent_of_puts;
-          submit(*client, stage_.world.dice.below(kKeys), puts ? TESSERA_PUT : TESSERA_GET);
+          const bool is_put = stage_.world.dice.below(100) < percent_of_puts;
+          submit(*client, stage_.world.dice.below(kKeys), is_put ? TESSERA_PUT : TESSERA_GET);
         }
         stage_.world.run_for(Duration(50ms) / std::ssize(clients_));
       }
@@ -76,8 +76,12 @@ class Game {
   // By whether the request needs a copy on the first shard's home.
   Tally on_slow;
   Tally elsewhere;
+  // The same requests, by their kind.
+  Tally gets;
+  Tally puts;
 
  private:
+ public: //TMP
   void submit(ClientProcess& client, uint64_t number, tessera_op op) {
     const std::string key = fmt::format("item{:.<900}", number);
     const std::string value = fmt::format("{:.<{}}", number, kValueBytes);
@@ -85,19 +89,22 @@ class Game {
     const auto copies = stage_.copy_servers(KeyHash(key, geometry.hash_seed).shard(geometry.shards));
     const auto needed = std::span(copies).first(op == TESSERA_PUT ? copies.size() : 1);
     Tally& tally = std::ranges::count(needed, stage_.home().role.address) != 0 ? on_slow : elsewhere;
+    Tally& kind = op == TESSERA_PUT ? puts : gets;
 
     tessera_request request{.size = sizeof request, .op = op, .key = {key.data(), key.size()}};
     request.timeout_ms = 4000;
     if (op == TESSERA_PUT) request.value = {value.data(), value.size()};
-    const auto done = [this, &tally, op, value, began = stage_.world.now()](const tessera_result& result) {
-      tally.waits.push_back(stage_.world.now() - began);
+    const Duration began = stage_.world.now();
+    const auto done = [this, &tally, &kind, op, value, began](const tessera_result& result) {
+      for (Tally* each : {&tally, &kind}) each->waits.push_back(stage_.world.now() - began);
       if (result.status != TESSERA_OK) {
         failure_ = result.message;
       } else if (op == TESSERA_GET && Bytes(result.value.data, result.value.size) != value) {
         stage_.world.fail("a get gave a wrong value");
       }
     };
-    tally.refused += client.offer_raw(request, done) ? 0 : 1;
+    if (client.offer_raw(request, done)) return;
+    for (Tally* each : {&tally, &kind}) ++each->refused;
   }
 
   Stage& stage_;
@@ -188,20 +195,43 @@ void every_server_is_offered_twice_what_it_can_take(Stage& stage) {
   const auto flow = game.measure_link(15);
   for (ServerProcess& server : stage.servers)
     server.machine.link_bytes_per_ms = std::max(flow.sent, flow.received) / 2;
+  const auto show = [&](const char* w) { //TMP
+    std::string t = w; //TMP
+    for (auto* k : {&game.gets, &game.puts}) t += k->waits.empty() ? " none" : fmt::format(" | done {} ref {} p50 {} p90 {} p99 {}", k->waits.size(), k->refused, k->percentile(50)/1ms, k->percentile(90)/1ms, k->percentile(99)/1ms); //TMP
+    uint64_t dg=0, fl=0; for (auto* c : game.clients_) {dg+=c->stats().degraded_reads; fl+=c->in_flight();} //TMP
+    fmt::print(stderr, "{} decoded {} flight {} rate {} {}\n", t, dg, fl, flow.sent, flow.received); }; //TMP
+  if (getenv("TR")) { for (int i=0;i<24;i++) { game.play(5,15); show("t"); } } //TMP
   game.play(30, 15);
   game.play(40, 15);
   game.finish();
+  show("END"); //TMP
   const size_t done = game.elsewhere.waits.size(), refused = game.elsewhere.refused;
   expect(refused > 0 && refused < 2 * done,
          fmt::format("{} requests were done, and {} refused", done, refused));
-  expect(game.elsewhere.percentile(50) < 600ms,
-         fmt::format("requests took {} ms", game.elsewhere.percentile(50) / 1ms));
+  expect(game.elsewhere.percentile(50) < 600ms && game.elsewhere.percentile(90) < 1s,
+         fmt::format("half took {} ms, and a tenth {}", game.elsewhere.percentile(50) / 1ms,
+                     game.elsewhere.percentile(90) / 1ms));
 
   for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 0;
   game.play(30, 15);
   game.play(10, 15);
   game.finish();
   expect(game.on_slow.refused + game.elsewhere.refused == 0, "all is normal within 2 s");
+}
+
+void writes_keep_their_share_of_an_overload(Stage& stage) {
+  Game game(stage);
+  const auto flow = game.measure_link(15);
+  for (ServerProcess& server : stage.servers)
+    server.machine.link_bytes_per_ms = std::max(flow.sent, flow.received) / 2;
+  game.play(80, 15);
+  game.play(60, 15);
+  const size_t puts = game.puts.waits.size(), all = puts + game.gets.waits.size();
+  fmt::print(stderr, "SHARE {:.1f} {} {} {}\n", 100.0 * puts / all, all, game.gets.percentile(99)/1ms, game.puts.percentile(99)/1ms); //TMP
+  game.finish();
+  for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 0;
+  expect(game.gets.refused > all / 2, "the story overloaded the servers");
+  expect(100 * puts > 12 * all, fmt::format("15% of what was offered were puts, and {} of the {} done", puts, all));
 }
 
 }  // namespace
@@ -241,6 +271,7 @@ std::vector<Story> backlog_stories() {
        every_server_is_offered_twice_what_it_can_take,
        with_no_resize,
        {"queues_grow_freely"}},
+      {"WritesKeepTheirShareOfAnOverload", writes_keep_their_share_of_an_overload, with_no_resize, {}},
   };
 }
 

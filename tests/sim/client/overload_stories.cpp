@@ -296,17 +296,24 @@ void a_slow_writer_fills_half_of_an_unfolded_log(Stage& stage) {
   stage.world.run_for(20s);
 }
 
-// Runs a game's ticks of gets, each of a new key. None of them may be refused.
-void play_calm_ticks(Stage& stage, ClientProcess& client, int ticks, int gets_each, Duration tick = 50ms) {
+// Runs a game's ticks of gets, each of a new key. None of them may be refused. Returns how many ticks
+// were held back for longer than the two shortest steps for which any may wait.
+int play_calm_ticks(Stage& stage, ClientProcess& client, int ticks, int gets_each, Duration tick = 50ms) {
   std::vector<Stage::Pending> gets;
+  const Duration prompt = std::min<Duration>(tick, 11ms);
+  int held = 0;
   for (; ticks > 0; --ticks) {
+    const uint64_t sent = client.stats().bytes_sent;
     for (int i = 0; i < gets_each; ++i)
       gets.push_back(stage.start(client, {.key = fmt::format("k{}", gets.size())}));
     expect(client.told_to_wait() == 0, "a calm load is never refused");
-    stage.world.run_for(tick);
+    stage.world.run_for(prompt);
+    held += client.stats().bytes_sent < sent + (gets_each * sizeof(wire::VerbHeader)) ? 1 : 0;
+    stage.world.run_for(tick - prompt);
   }
   for (const Stage::Pending& get : gets)
     expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
+  return held;
 }
 
 // Replies begin to take longer than they did, which is how a home with a long queue looks to its clients.
@@ -326,12 +333,30 @@ void a_late_home_gets_fewer_and_larger_messages(Stage& stage) {
   expect(count_messages() > prompt * 9 / 10, "no tick waits for another once the home has recovered");
 }
 
+void a_slowed_client_takes_no_burst_of_writes(Stage& stage) {
+  ClientProcess& client = stage.open_client({.burst_bytes = 16 * kKiB});
+  const auto count_refused = [&] {
+    std::vector<Stage::Pending> puts;
+    while (puts.size() < 20)
+      puts.push_back(stage.start(client, putting(fmt::format("save{}", puts.size()), std::string(100, 'v'))));
+    const size_t refused = client.told_to_wait();
+    for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
+    return refused;
+  };
+  expect(count_refused() == 0, "a burst is accepted while the home is prompt");
+  stage.network.weather.latency = 28ms;
+  expect(play_calm_ticks(stage, client, 60, 12) > 10, "the story slowed the client");
+  expect(count_refused() > 0, "it is not while the keeper has to queue too");
+}
+
 // One part of a message in thirty is late by as much as a retransmission takes, and the rest are prompt.
 void lost_packets_are_not_taken_for_overload(Stage& stage) {
   ClientProcess& client = stage.client("score");
   stage.network.weather.lag_odds = 30;
   stage.network.weather.lag = 200ms;
-  play_calm_ticks(stage, client, 2000, 12);
+  const int held = play_calm_ticks(stage, client, 2000, 12);
+  fmt::print(stderr, "HELD {}\n", held); //TMP
+  expect(held <= 30, fmt::format("hardly any tick is held back, and {} were", held));
 }
 
 // Each of these loads holds far more than it finishes in the wanted time, and no limit would shorten its
@@ -403,6 +428,42 @@ void a_paused_shard_leaves_room_for_the_others(Stage& stage) {
   stage.await("the gets have ended", [&] { return client.in_flight() == 0; });
   expect(refused[0] > 0, "the story offered the shard more than the client may hold");
   expect(refused[1] == 0, fmt::format("{} gets of the other shard were refused", refused[1]));
+}
+
+// Offers ticks of 900 gets, and drops what is refused. Returns the most that the client has held.
+size_t offer_ticks(Stage& stage, ClientProcess& client, int ticks) {
+  size_t most = 0;
+  for (int number = 1; number <= ticks * 900; ++number) {
+    const std::string key = fmt::format("k{}", number);
+    client.offer_raw({.size = sizeof(tessera_request), .op = TESSERA_GET, .key = {key.data(), key.size()}},
+                     [&stage](const tessera_result& result) {
+                       if (result.status != TESSERA_ABSENT) stage.world.fail("an accepted get failed");
+                     });
+    most = std::max<size_t>(most, client.stats().in_flight);
+    if (number % 900 == 0) stage.world.run_for(50ms);
+  }
+  return most;
+}
+
+// All its keys lie in one shard, as placed keys do, so no other can show it an overload.
+template <bool IsNew>
+void a_client_gathers_little_for_a_silent_home(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  ClientProcess& client = stage.client();
+  if (!IsNew) {
+    stage.home().machine.link_bytes_per_ms = 1000;
+    offer_ticks(stage, client, 40);
+  }
+  stage.hold(stage.home(), client);
+  const size_t most = offer_ticks(stage, client, 50);
+  stage.home().machine.link_bytes_per_ms = 0;
+  stage.release(stage.home(), client);
+  stage.await("the gets have ended", [&] { return client.in_flight() == 0; });
+  fmt::print(stderr, "MOST {}\n", most); //TMP
+  expect(most <= 8 * 900, fmt::format("it gathered {} gets", most));
+  offer_ticks(stage, client, 20);
+  play_calm_ticks(stage, client, 3, 900);
 }
 
 // Whenever it runs again, the replies are there already, so the home never seems late.
@@ -519,6 +580,7 @@ std::vector<Story> overload_stories() {
        {"a_step_for_each_table"}},
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"ALateHomeGetsFewerAndLargerMessages", a_late_home_gets_fewer_and_larger_messages, {}, {}},
+      {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
       {"AFarClientIsNotTakenForOverloaded",
        a_far_client_is_not_taken_for_overloaded,
@@ -537,6 +599,8 @@ std::vector<Story> overload_stories() {
        a_paused_shard_leaves_room_for_the_others,
        {.servers = 10, .groups = 2, .shards = 2},
        {"paused_shard_takes_all"}},
+      {"ANewClientGathersLittleForASilentHome", a_client_gathers_little_for_a_silent_home<true>, {}, {}},
+      {"AnOverloadedClientGathersLittleForASilentHome", a_client_gathers_little_for_a_silent_home<false>, {}, {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
       {"AStalledClientIsNotFlooded", a_stalled_client_is_not_flooded, {}, {}},
       {"ACrowdSendsItsFirstBatchesAtOnce",
