@@ -68,7 +68,7 @@ On links of 1,560 packets a second, 100 clients made keepers take servers for de
 **The target is missed in its p99.** At twice the peak or a little more, no accepted request fails and the median is under 150 ms. But the p99 is 0.33 s on links and 1 to 1.5 s on 24 starved cores, against 0.3. Writes are then 10% of what
 is done, and not 15. The likely cause of the tail is the wait for a processor, which was not traced.
 
-**Storms do more than before, and fail more.** That is a regression. A first batch is accepted whole, and 1,800 of them are seconds of work. The next trial should be a spare that shrinks when laps take seconds: with 64, one storm had 228 failures.
+**Storms did more than before, and failed more.** That was a regression, which [later changes](#storms-silent-homes-and-starved-writes) took up.
 
 ## Wrong guesses
 
@@ -79,19 +79,68 @@ is done, and not 15. The likely cause of the tail is the wait for a processor, w
 - *A client with few requests needs no judging.* The same test found that a limit from one stall then never widened.
 - *Signs of lateness may lapse in half a second.* A starved client's turns are further apart.
 
+## Storms, silent homes and starved writes
+
+**Problem.** The rule above had three faults. Storms failed more requests than before. On [separate machines](where-the-time-goes.md) a common start with placed keys failed 328,000, and writes were only 6 to 9% of what an overload did.
+Three stories had also been weakened or deleted to let the rule in.
+
+**The 328,000 were not the spare,** which was the guess. In that run's reports, 15 machines had between 15,000 and 23,000 failures, three of them exactly 16,384, and one had twice that. That is the limit in flight of one client.
+So it seems that about 17 of the 1,800 clients filled it with requests for one silent home, and lost them all. A client with placed keys has no other shard to show it an overload. And with no replies, none was late, so every lap passed for quick and even doubled a limit that was there.
+Two stories repeat that. Why those clients then had no answer for 10 s is not known. A suspect is that all 16,384 are sent again as one message, of which none counts until the epoch behind the last has come.
+
+These are the changes. The simulator's figures are means of nine seeds of `EveryServerIsOfferedTwiceWhatItCanTake`, and each row adds to the one above it.
+
+| change | gets done | their median, 90th and 99th percentile, ms | puts done | theirs |
+|---|---|---|---|---|
+| None | 7,126 | 454, 911, 1,278 | 984 | 1,512, 2,389, 3,013 |
+| The spare shrinks in long laps, to a quarter at most | 6,728 | 396, 900, 1,215 | 969 | 1,457, 2,168, 2,733 |
+| The spare moves to the writes, until they lose the same share as the gets | 6,559 | 373, 903, 1,220 | 1,110 | 1,326, 2,099, 2,626 |
+| Behind a standing queue, the first limit does not wait for a lap to end | 6,520 | 339, 679, 1,019 | 1,147 | 1,108, 1,877, 2,389 |
+| **A queue at many homes counts from 50 ms, and not 100** | 6,430 | 315, 496, 744 | 1,069 | 801, 1,466, 2,043 |
+| The spare shrinks from laps half as long, which was not kept | 6,026 | 266, 428, 687 | 1,069 | 697, 1,370, 1,794 |
+
+So that story's tail was what gathered before the first limit, which was 3,500 requests where 1,300 are held later. Part of the fall in gets done is that backlog, which no longer ends in the timed part.
+
+- **Writes** were starved by arithmetic. A lane does its spare divided by what its wait exceeds the wanted time by. With gets at 145 ms and writes at 370, a spare shared 85 to 15 gives 5% writes. A fixed weight would suit one ratio of waits, so it follows the refusals.
+  In a lasting simulated overload writes went from 9 or 10% to 16 or 17%.
+- **A silent home** widens no limit. A shard that has ended nothing yet gets one after five wanted times. With ticks of 900, a new client gathers 6,300 gets and not 16,384, and an overloaded one 6,500 and not 12,000. A new client that starts in a failover may now be refused.
+- **A client whose replies all come late takes no burst of writes,** as before this rule.
+- **A stall** freezes a lane at a quarter of its spare. The least of each lane had made that 416 requests for 20 shards, where the old window had 256.
+
+**Wrong turns.** A spare that went by the last lap alone swung between all and a quarter, so a limit now rises by halves. A spare of at most so many ms of work was not built: where messages bind, fewer requests shorten no lap, and it would sink to its floor.
+
+**Storms on three cores of a saturated machine** had 675 clients, which offered 1.5 million a second. These are single runs of 10 or 12 s, and too noisy to rank the variants.
+
+| variant | thousands done a second | writes, % | failed or unknown |
+|---|---|---|---|
+| As before | 447; 363 | 10.6; 9.9 | 0; 290 |
+| A shrinking spare | 430 | 10.3 | 0 |
+| And weighted writes | 378; 336 | 14.2; 14.3 | 392; 57 |
+| And a quarter after a stall, with three settings of the shrinking | 334; 309; 357 | 14.6; 14.5; 13.7 | 6; 1; 0 |
+
 ## Where it meets other features
+
+It only refuses, before a request has any effect, and it stores nothing. `Store::submit` asks `RequestBudget::refusal` before it copies or starts anything.
 
 | it meets | the one place, and the test |
 |---|---|
-| A failover | `Allowance::look` and `excuse`: `AFailoverGetsNoRequestRefused`, `AServerThatStallsGetsNoRequestRefused` and `APausedShardLeavesRoomForTheOthers` |
-| Its client's pause | `note_stall`: `AStalledClientIsNotFlooded` and `hitch-refuses-a-phase-of-saves` |
-| A split | A get ends under `Party::first_shard`, and a write under the `Admission` that counted it. No test aims at that. |
-| A rehash | Inserts that wait for the index are set aside, as before. |
-| A loss | `Get::set_aside` and `may_lack_keys`: `lost-keys-get-healthy-gets-refused` |
-| Overload | `RequestBudget::refusal`, which every request passes: the stories of `backlog_stories.cpp` |
-| A slow poller, or a far server | `fair_round_trip`: the two stories `…IsNotTakenForOverloaded`. The I/O thread and the bindings repeat what is refused, as before. |
-| Ten times the size | A batch looks at two allowances for each shard. |
-| Unknown outcomes, ids, order, intents, expiry, the archive, keepers, etcd, old programs and encryption | It only refuses, before a request has any effect, and it stores nothing. |
+| A failover | `Allowance::look` and `excuse`: `AFailoverGetsNoRequestRefused`, `AServerThatStallsGetsNoRequestRefused` and `APausedShardLeavesRoomForTheOthers`. For a home that only this client cannot hear, `waits_for_servers`: the two stories `…GathersLittleForASilentHome`. |
+| Its client's death or pause | All its state is the client's own. `note_stall`: `AStalledClientIsNotFlooded` and `hitch-refuses-a-phase-of-saves` |
+| An unknown outcome | A refusal is definite, and leaves nothing that could land. |
+| A request id | A refused request has not spent it. |
+| The client's other requests on the key | Accepted ones keep their order. A refused one has no place in it, so a caller that repeats it must hold back the later ones, as the I/O thread and the gateway do. |
+| A transaction's intent | It reads no key. A transaction is accepted whole or refused, by each of its steps' shards. |
+| Expiry, and a wrong clock | It uses only the monotonic clock, and a wrong one can only refuse more or less. |
+| A delete, and the same key again | It remembers no key. |
+| Folding, a rehash, a split, a drain | `Admission::full` follows the log: `ABurstIsMoreThanCanBeFoldedInTime`. Inserts that wait for the index are set aside: `InsertsThatHaveWaitedCountAgainstTheLog`. After a split a get ends under `Party::first_shard`, and a write under the `Admission` that counted it. No test aims at that. |
+| The archive, a sync, a power cut | A sync passes the same refusal, and is charged to no lane. |
+| A backup, a restore, a loss | Their clients are refused like any other. `Get::set_aside` and `may_lack_keys`: `lost-keys-get-healthy-gets-refused` |
+| A full cluster, and overload | The stories of `backlog_stories.cpp`. A delete counts as a write. Overload in a full cluster has no test. |
+| No keeper, or no etcd | `LogWriter::backed_up`: `WritesAreToldToWaitAndGetsAreNot` and `TheIndexIsDueToGrowWhileEtcdIsDown` |
+| Old programs | They read nothing of it. Clients with the old rules may take a larger share of an overload, which was not tried. |
+| A slow poller, the I/O thread, the bindings | `fair_round_trip`: the two stories `…IsNotTakenForOverloaded`. The I/O thread and the bindings repeat what is refused. |
+| Encryption, and limited rights | It reaches no key, and a refusal names only a shard. |
+| Ten times the size | A batch looks at two allowances for each shard, and a request at one. |
 
-`AnOverloadedHomeIsGivenARest`, `ATickThatComesInAGapKeepsItsDeadline`, `AFullBatchIsNotHeld` and `ASlowedClientTakesNoBurstOfWrites` tested the gap. Their promises are now those of `ALateHomeGetsFewerAndLargerMessages`,
-`AGetBehindALongStepKeepsItsDeadline`, `AFirstBatchIsAcceptedWhole` and `EveryServerIsOfferedTwiceWhatItCanTake`. `LostPacketsAreNotTakenForOverload` now passes 400 seeds of 400. `EveryServerIsOfferedTwiceWhatItCanTake` bounds only the median. Its 90th percentile was 0.7 s before the batch path and 1.4 to 2.3 s with it, which was not traced.
+`AnOverloadedHomeIsGivenARest`, `ATickThatComesInAGapKeepsItsDeadline` and `AFullBatchIsNotHeld` tested the gap. Their promises are now those of `ALateHomeGetsFewerAndLargerMessages`, `AGetBehindALongStepKeepsItsDeadline` and `AFirstBatchIsAcceptedWhole`.
+`ASlowedClientTakesNoBurstOfWrites` is back, and so are the 90th percentile of `EveryServerIsOfferedTwiceWhatItCanTake` and the count of held ticks in `LostPacketsAreNotTakenForOverload`. With the gap's probe gone, a tick counts as held if it has not left after 11 ms.

@@ -92,7 +92,7 @@ Loads are of 36 million keys, so their limit is about 7 s. The rushes' limits ar
 | placed | 35 | old | 23.8 | 9% | 170 | 520, 1,971 | 14 | 0 |
 | | | new | 22.1 | 6% | 136 | 432, 1,225 | 16 | **327,704** |
 
-The old build's machines began its placed run far apart, and had only 3 s in common, which flatters its rate and spared it a common start. The new build's failures there were all in the warm-up, and mostly named one server. They are untraced, and fit [the storms that the new rule serves worse](one-admission.md).
+The old build's machines began its placed run far apart, and had only 3 s in common, which flatters its rate and spared it a common start. The new build's failures there were all in the warm-up, and mostly named one server. They were of [a few clients that filled their limit for a silent home](one-admission.md#storms-silent-homes-and-starved-writes).
 
 A home then lost power under 15 million placed operations a second, with the new build.
 

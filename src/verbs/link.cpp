@@ -363,9 +363,9 @@ void Link::on_readable() {
 
 void Link::note_reply_time() {
   const Time now = sender_.heard_at_;
-  quiet_before_ = std::max(std::exchange(longest_quiet_, 0ns), now - heard_at_);
+  const Duration quiet = std::max(std::exchange(longest_quiet_, 0ns), now - heard_at_);
   // The steps that the replies have set off may have run a user's function, for which rivals must allow.
-  round_trip_ = std::max(quiet_before_, sender_.env.now() - heard_at_);
+  round_trip_ = std::max(quiet, sender_.env.now() - heard_at_);
   quickest_reply_.note(now, now - owed_since_);
   sender_.common_delay_.note(now, now - owed_since_);
 }

@@ -164,11 +164,6 @@ class Link final : StreamEvents, public ListHook {
   const wire::Welcome& welcome() const { return handshake_.welcome(); }
   // Whether the server has owed a reply, and said nothing, since before `time`.
   bool quiet_since(Time time) const { return is_awaited() && heard_at_ < time; }
-  // For how long it has been so quiet, but no longer than it was for the exchange before. A queue delays
-  // every reply, and a lost packet only one.
-  Duration queued_for(Time now) const {
-    return is_awaited() ? std::min(now - heard_at_, std::max(longest_quiet_, quiet_before_)) : 0ns;
-  }
 
   // How long the latest exchange took, or the present one if that is longer. It includes the owner's own
   // delay.
@@ -184,7 +179,6 @@ class Link final : StreamEvents, public ListHook {
   Exchange last_answered() const { return last_answered_; }
   // The age of the oldest that has not.
   Duration owed_for(Time now) const { return next_reply_ < replies_owed_ ? now - oldest_sent_ : 0ns; }
-  size_t verbs_owed() const { return replies_.size() - next_reply_; }
   // A place in the sequence of this link's verbs, for the two questions below.
   uint64_t verbs_queued() const { return verbs_forgotten_ + replies_.size(); }
   // Whether it failed before any verb from `place` on was answered.
@@ -344,7 +338,6 @@ class Link final : StreamEvents, public ListHook {
   Duration spacing_{0};
   Duration round_trip_{0};
   Duration longest_quiet_{0};  // Since it last owed nothing.
-  Duration quiet_before_ = 1h;
   // Old figures are forgotten, so that a path which has become longer is not taken for a queue for ever.
   RecentMinimum quickest_reply_{15s};
   Time flush_at_;

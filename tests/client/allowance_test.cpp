@@ -64,6 +64,7 @@ TEST_F(OneShard, RefusesNothingForASlowStartAfterAFailover) {
 }
 
 TEST_F(OneShard, TakesSilenceForOverloadWhereOtherShardsShowIt) {
+  run(1s, 70, 100);
   terms_.others_are_overloaded = true;
   EXPECT_EQ(run(500ms, 70, 0), 0U);
   EXPECT_GT(run(200ms, 70, 0), 0U);
@@ -88,6 +89,12 @@ TEST_F(OneShard, DoublesItsLimitOnceInAQuickMomentAndLosesItWithinASecond) {
   EXPECT_EQ(limit(), kNoLimit);
 }
 
+TEST_F(OneShard, ShrinksItsSpareWhereThatAloneIsSecondsOfWork) {
+  run(20s, 20, 1);
+  EXPECT_LT(limit(), 75U);
+  EXPECT_GE(limit(), 25U);
+}
+
 TEST_F(OneShard, LosesItsLimitOnceThePressureHasEnded) {
   run(3s, 200, 10);
   ASSERT_LT(limit(), 200U);
@@ -96,6 +103,7 @@ TEST_F(OneShard, LosesItsLimitOnceThePressureHasEnded) {
 }
 
 TEST_F(OneShard, KeepsABacklogFromGrowingAfterAStallAndThenForgetsIt) {
+  run(100ms, 70, 100);
   run(10ms, 400, 0);
   allowance_.freeze(now_ += 1s, terms_.spare);
   EXPECT_EQ(limit(), 400U);

@@ -1,9 +1,9 @@
 #include "client/policy/allowance.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
-#define K(n, d) ([] { static const long v = getenv(#n) ? atol(getenv(#n)) : d; return v; }()) //TMP
 namespace tessera {
 namespace {
 
@@ -13,19 +13,21 @@ constexpr Duration kLimitLasts = 5s;
 constexpr int kBehind = 3;
 // A connection on a full link can stand still for seconds, which only other shards can tell from a pause.
 constexpr int kStuck = 10;
-// A pause interrupts a service. A shard that has ended nothing yet has shown none.
-#define kUnserved K(UNS, 5)
-#define kMostShrinking K(SHR, 4)
+// A pause interrupts a service, and a shard that has ended nothing yet has shown none.
+constexpr int kUnserved = 5;
+// In a longer lap, the spares of a crowd are themselves most of the wait.
+constexpr int kLongLap = 6;
+// Smaller batches would cost nearly as many messages, and so shorten no wait.
+constexpr uint64_t kMostShrinking = 4;
+
+uint64_t least_of(uint64_t spare) { return (spare + kMostShrinking - 1) / kMostShrinking; }
+
+uint64_t spare_after(Duration lap, const Allowance::Terms& terms) {
+  return std::clamp<uint64_t>(terms.spare * kLongLap * terms.wanted / lap, least_of(terms.spare),
+                              terms.spare);
+}
 
 }  // namespace
-
-uint64_t Allowance::Terms::spare_after(Duration wait) const {
-  return wait <= longest ? spare : std::max<uint64_t>(spare * longest / wait, (spare + kMostShrinking - 1) / kMostShrinking);
-}
-
-bool Allowance::waits_for_servers(const Terms& terms) const {
-  return terms.replies_are_late || (K(SIL,1) && terms.home_is_silent && (is_wary() || ended_ == 0));
-}
 
 // It lasts for as long as it refuses, or all that a caller has queued behind it would come at once.
 bool Allowance::has_lapsed(Time now) const { return now >= std::max(behind_at_, refused_at_) + kLimitLasts; }
@@ -34,6 +36,10 @@ bool Allowance::admits(Time now, uint64_t held) {
   if (!refuses(now, held)) return true;
   refused_at_ = now;
   return false;
+}
+
+bool Allowance::waits_for_servers(const Terms& terms) const {
+  return terms.replies_are_late || (terms.home_is_silent && (is_wary() || ended_before_ == 0));
 }
 
 bool Allowance::look(Time now, Holding holding, const Terms& terms) {
@@ -45,10 +51,10 @@ bool Allowance::look(Time now, Holding holding, const Terms& terms) {
                              (terms.others_are_overloaded && took >= kStuck * terms.wanted) ||
                              (ended_before_ == 0 && took >= kUnserved * terms.wanted);
     // Under a load of five times the capacity, each whole lap would take five times as long as the last.
-    const bool is_outgrown = took >= terms.wanted && holding.held > due_ + (due_ / 2);
-    const bool is_plain = K(EAR, 1) && is_no_pause && !is_overloaded() && took >= terms.wanted;
-    const bool ends_early =
-        waits_for_servers(terms) ? is_plain || (is_outgrown && (has_moved || is_no_pause)) : took >= terms.wanted;
+    const bool is_outgrown = holding.held > due_ + (due_ / 2);
+    // What gathers before the first limit makes the longest waits of an overload.
+    const bool has_shown_enough = is_no_pause ? is_outgrown || !is_overloaded() : is_outgrown && has_moved;
+    const bool ends_early = took >= terms.wanted && (has_shown_enough || !waits_for_servers(terms));
     if (ended_ - ended_before_ < due_ && !ends_early) return has_moved;
     if (!std::exchange(is_excused_, false)) judge_lap(now, holding.held, terms, is_no_pause);
   }
@@ -74,7 +80,11 @@ void Allowance::judge_lap(Time now, uint64_t held, const Terms& terms, bool is_n
   } else if (!is_overloaded()) {
     laps_behind_ = 0;
   }
-  if (is_overloaded()) limit_ = terms.spare_after(took) + in_time;
+  if (!is_overloaded()) return;
+  // It rises by halves, or a spare that has shrunk would swing back with the shorter lap that it has made.
+  const uint64_t fitting = spare_after(took, terms) + in_time;
+  if (fitting > limit_) widened_at_ = now;
+  limit_ = std::min(fitting, std::midpoint(fitting, limit_));
 }
 
 void Allowance::note_quick_lap(Time now, uint64_t fitting, const Terms& terms) {
@@ -86,8 +96,8 @@ void Allowance::note_quick_lap(Time now, uint64_t fitting, const Terms& terms) {
   widened_at_ = now;
 }
 
-void Allowance::freeze(Time now, uint64_t at_least) {
-  if (!is_wary() || has_lapsed(now)) limit_ = std::max(due_, at_least);
+void Allowance::freeze(Time now, uint64_t spare) {
+  if (!is_wary() || has_lapsed(now)) limit_ = std::max(due_, least_of(spare));
   behind_at_ = now;
 }
 

@@ -20,18 +20,14 @@ class Allowance {
  public:
   struct Terms {
     Duration wanted;  // How long a request should wait.
-    uint64_t spare;   // So many may be held beyond that.
-    // If laps take longer, the spare is itself most of the wait, and shrinks.
-    Duration longest = Duration::max();
+    uint64_t spare;   // So many may be held beyond that. It shrinks while laps are very long.
     // Without that, requests wait for something that no limit would hurry, such as a lost key or a rival.
     bool replies_are_late = true;
     // Signs that a slow lap is no pause, so that no second one is needed.
     bool has_queue = false;  // At a server that the requests need, and that goes on answering.
     bool others_are_overloaded = false;
-    // No reply is late then, since none comes. That is no reason to widen a limit.
+    // No reply is late then, since none comes. But that is no reason to widen a limit.
     bool home_is_silent = false;
-
-    uint64_t spare_after(Duration wait) const;
   };
 
   // Whether it may refuse anything. This is cheaper to ask than the next three.
@@ -53,7 +49,7 @@ class Allowance {
   // ended since the last call.
   bool look(Time now, Holding holding, const Terms& terms);
   // The client itself has stalled. That proves no overload, so this only keeps the backlog from growing.
-  void freeze(Time now, uint64_t at_least);
+  void freeze(Time now, uint64_t spare);
   // The shard has been paused, so the present lap and the one before say nothing about its load.
   void excuse();
 
@@ -62,8 +58,8 @@ class Allowance {
   static constexpr int kLapsOfOverload = 2;
 
   bool has_lapsed(Time now) const;
-  void judge_lap(Time now, uint64_t held, const Terms& terms, bool is_no_pause);
   bool waits_for_servers(const Terms& terms) const;
+  void judge_lap(Time now, uint64_t held, const Terms& terms, bool is_no_pause);
   void note_quick_lap(Time now, uint64_t fitting, const Terms& terms);
 
   uint64_t limit_ = kNoLimit;

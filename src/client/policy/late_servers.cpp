@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "client/routing/cluster.h"
 
-#define K(n, d) ([] { static const long v = getenv(#n) ? atol(getenv(#n)) : d; return v; }()) //TMP
 namespace tessera {
 namespace {
 
@@ -108,10 +107,10 @@ bool LateServers::sees_queues() const {
 bool LateServers::has_long_queue(Shard& shard, Use use, Time now) const {
   if (is_calm() || !shard.latest_route()) return false;
   const Duration longest = shard.log().recovers(now) ? kLongQueueAfterAPause : kLongQueue;
-  // A reply that is still owed was not merely left unread by an owner that polls seldom.
+  // Each round of a request stands in a common queue, so half is long enough. A reply that is still owed
+  // was not merely left unread by an owner that polls seldom.
   const Link* const home = shard.latest_route()->home().peer->current();
-  const Duration common = longest * K(LQ, 50) / 100;
-  if (common_queue_ > common && home != nullptr && home->owed_for(now) > common / 2) return true;
+  if (common_queue_ > longest / 2 && home != nullptr && home->owed_for(now) > longest / 4) return true;
   const std::span copies(shard.latest_route()->replicas);
   return std::ranges::any_of(use == Use::kRead ? copies.first(1) : copies, [&](const Replica& copy) {
     const auto found = late_.find(copy.peer);

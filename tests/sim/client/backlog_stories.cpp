@@ -81,7 +81,6 @@ class Game {
   Tally puts;
 
  private:
- public: //TMP
   void submit(ClientProcess& client, uint64_t number, tessera_op op) {
     const std::string key = fmt::format("item{:.<900}", number);
     const std::string value = fmt::format("{:.<{}}", number, kValueBytes);
@@ -190,21 +189,18 @@ void a_failover_gets_no_request_refused(Stage& stage) {
   expect(game.on_slow.refused + game.elsewhere.refused == 0, "requests wait for the heir");
 }
 
-void every_server_is_offered_twice_what_it_can_take(Stage& stage) {
-  Game game(stage);
+void halve_every_link(Stage& stage, Game& game) {
   const auto flow = game.measure_link(15);
   for (ServerProcess& server : stage.servers)
     server.machine.link_bytes_per_ms = std::max(flow.sent, flow.received) / 2;
-  const auto show = [&](const char* w) { //TMP
-    std::string t = w; //TMP
-    for (auto* k : {&game.gets, &game.puts}) t += k->waits.empty() ? " none" : fmt::format(" | done {} ref {} p50 {} p90 {} p99 {}", k->waits.size(), k->refused, k->percentile(50)/1ms, k->percentile(90)/1ms, k->percentile(99)/1ms); //TMP
-    uint64_t dg=0, fl=0; for (auto* c : game.clients_) {dg+=c->stats().degraded_reads; fl+=c->in_flight();} //TMP
-    fmt::print(stderr, "{} decoded {} flight {} rate {} {}\n", t, dg, fl, flow.sent, flow.received); }; //TMP
-  if (getenv("TR")) { for (int i=0;i<24;i++) { game.play(5,15); show("t"); } } //TMP
+}
+
+void every_server_is_offered_twice_what_it_can_take(Stage& stage) {
+  Game game(stage);
+  halve_every_link(stage, game);
   game.play(30, 15);
   game.play(40, 15);
   game.finish();
-  show("END"); //TMP
   const size_t done = game.elsewhere.waits.size(), refused = game.elsewhere.refused;
   expect(refused > 0 && refused < 2 * done,
          fmt::format("{} requests were done, and {} refused", done, refused));
@@ -221,17 +217,15 @@ void every_server_is_offered_twice_what_it_can_take(Stage& stage) {
 
 void writes_keep_their_share_of_an_overload(Stage& stage) {
   Game game(stage);
-  const auto flow = game.measure_link(15);
-  for (ServerProcess& server : stage.servers)
-    server.machine.link_bytes_per_ms = std::max(flow.sent, flow.received) / 2;
+  halve_every_link(stage, game);
   game.play(80, 15);
   game.play(60, 15);
   const size_t puts = game.puts.waits.size(), all = puts + game.gets.waits.size();
-  fmt::print(stderr, "SHARE {:.1f} {} {} {}\n", 100.0 * puts / all, all, game.gets.percentile(99)/1ms, game.puts.percentile(99)/1ms); //TMP
   game.finish();
   for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 0;
   expect(game.gets.refused > all / 2, "the story overloaded the servers");
-  expect(100 * puts > 12 * all, fmt::format("15% of what was offered were puts, and {} of the {} done", puts, all));
+  expect(100 * puts > 12 * all,
+         fmt::format("15% of what was offered were puts, and {} of the {} done", puts, all));
 }
 
 }  // namespace

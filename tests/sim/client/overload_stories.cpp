@@ -355,7 +355,6 @@ void lost_packets_are_not_taken_for_overload(Stage& stage) {
   stage.network.weather.lag_odds = 30;
   stage.network.weather.lag = 200ms;
   const int held = play_calm_ticks(stage, client, 2000, 12);
-  fmt::print(stderr, "HELD {}\n", held); //TMP
   expect(held <= 30, fmt::format("hardly any tick is held back, and {} were", held));
 }
 
@@ -410,6 +409,7 @@ void a_paused_shard_leaves_room_for_the_others(Stage& stage) {
   stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
   stage.world.run_for(1s);
   ClientProcess& client = stage.open_client({.max_in_flight = 400});
+  play_calm_ticks(stage, client, 2, 40);  // A shard that has never answered is limited in any case.
   Machine& home = stage.home().machine;
   home.pause();
   const Geometry& geometry = stage.view().geometry();
@@ -460,7 +460,6 @@ void a_client_gathers_little_for_a_silent_home(Stage& stage) {
   stage.home().machine.link_bytes_per_ms = 0;
   stage.release(stage.home(), client);
   stage.await("the gets have ended", [&] { return client.in_flight() == 0; });
-  fmt::print(stderr, "MOST {}\n", most); //TMP
   expect(most <= 8 * 900, fmt::format("it gathered {} gets", most));
   offer_ticks(stage, client, 20);
   play_calm_ticks(stage, client, 3, 900);
@@ -600,7 +599,10 @@ std::vector<Story> overload_stories() {
        {.servers = 10, .groups = 2, .shards = 2},
        {"paused_shard_takes_all"}},
       {"ANewClientGathersLittleForASilentHome", a_client_gathers_little_for_a_silent_home<true>, {}, {}},
-      {"AnOverloadedClientGathersLittleForASilentHome", a_client_gathers_little_for_a_silent_home<false>, {}, {}},
+      {"AnOverloadedClientGathersLittleForASilentHome",
+       a_client_gathers_little_for_a_silent_home<false>,
+       {},
+       {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
       {"AStalledClientIsNotFlooded", a_stalled_client_is_not_flooded, {}, {}},
       {"ACrowdSendsItsFirstBatchesAtOnce",
