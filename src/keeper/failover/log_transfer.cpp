@@ -16,7 +16,9 @@ namespace {
 // Several batches are under way, so that the source sends while the others receive.
 constexpr uint64_t kBatchBytes = 128 * kKiB;
 constexpr uint64_t kFirstWindowBytes = 3 * kMiB;
-constexpr uint64_t kMostLanes = 256;
+constexpr uint64_t kMostLanes = 96;
+// Each lane has memory for its chunks in full, however little it reads of them.
+constexpr uint64_t kMostBatchRoom = kMiB;
 // A chunk's headers are about a tenth of it, or else it has no list and is read in full.
 constexpr uint64_t kSkimmedForOneByte = 8;
 
@@ -72,6 +74,7 @@ class LogTransfer {
     bool skims = false;
     std::vector<uint32_t> heads;
     uint64_t cost = 0;  // In bytes, roughly.
+    uint64_t room = 0;
   };
 
   // ---- What has to move ----
@@ -147,7 +150,9 @@ class LogTransfer {
       Batch& batch = open[skims ? 1 : 0];
       batch.heads.push_back(unit);
       batch.cost += cost;
-      if (batch.cost >= batch_bytes_) batches_.push_back(std::exchange(batch, {.skims = skims}));
+      batch.room += entry.units() * owner_.geometry().log_unit_bytes;
+      if (batch.cost >= batch_bytes_ || batch.room >= kMostBatchRoom)
+        batches_.push_back(std::exchange(batch, {.skims = skims}));
     }
     std::ranges::copy_if(open, std::back_inserter(batches_), &Batch::cost);
     return true;
