@@ -90,6 +90,10 @@ mutate(keeper/failover/failover.cpp [[Transferred& done = transferred_to(receive
 mutate(keeper/failover/failover.cpp [[note_progress(1);]] [[
   if (early) done.found = early;]])
 
+# A later try goes on with the chunks that are done, but decides again which stay behind.
+mutate(keeper/failover/failover.cpp [[if (goes_on()) return headway_.log;]] [[
+  if (TESSERA_MUTANT(each_try_plans_anew) && goes_on()) headway_.shortcuts = shortcuts();]])
+
 # New copies start with an empty log.
 mutate(keeper/failover/failover.cpp [[TESSERA_PROBE("horizon carried");]] [[
   for (const Copy& copy : TESSERA_MUTANT(no_fold_old) ? fresh_ : std::vector<Copy>())

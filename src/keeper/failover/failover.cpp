@@ -172,6 +172,7 @@ class Failover {
     if (revives()) {
       TESSERA_PROBE("index taken from a retired copy");
       if (!co_await seal_log(owner_, home(), table_)) co_return false;
+      if (!TESSERA_MUTANT(revival_with_hollow_chunks) && !co_await fill_hollow_standbys()) co_return false;
       kept.erase(kept.begin());
     }
     if (!old_home_may_serve()) co_await sleep_for(owner_.env(), kGrace);
@@ -188,22 +189,18 @@ class Failover {
       if (!co_await seal_log(owner_, kept[i], table_, i == 0 && is_first_try_ ? &just_cut_ : nullptr))
         co_return false;
     }
-    if (!co_await fill_hollow_standbys()) co_return false;
     if (replays() && !co_await recover_hidden_chunks(owner_, log_holder(), table_)) co_return false;
     note_end_of("seal");
     co_return true;
   }
 
-  // Before a kept standby's log is read or written. A retired copy's own log is good only for those chunks.
+  // From the retired copy, whose own log is good for nothing else. Any other transfer fills them as it goes.
   Task<bool> fill_hollow_standbys() {
-    if (takes_shortcuts() && (!replays() || goes_on())) co_return true;
     for (const Copy& standby : change_.standbys) {
-      while (!standby.complete && !TESSERA_MUTANT(failover_with_hollow_chunks)) {
-        const std::optional<bool> found = co_await fill_some_hollow_chunks(owner_, home(), standby);
+      for (std::optional<bool> found = true; *found;) {
+        found = co_await fill_some_hollow_chunks(owner_, home(), standby);
         if (!found) co_return false;
-        if (!*found) break;
-        TESSERA_PROBE("hollow chunks filled in a pause");
-        if (!co_await seal_log(owner_, log_holder(), table_)) co_return false;
+        if (*found) TESSERA_PROBE("hollow chunks filled in a pause");
       }
     }
     co_return true;
@@ -315,7 +312,8 @@ class Failover {
     co_return good;
   }
 
-  // What the last try has done of this transfer.
+  // What the last try has done of this transfer. Its plan stays too, since a chunk that is done may be
+  // hollow.
   Transferred& transferred_to(std::span<const Copy> receivers) {
     if (goes_on()) return headway_.log;
     headway_.source = log_holder().salt;

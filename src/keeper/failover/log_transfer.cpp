@@ -79,7 +79,7 @@ class LogTransfer {
 
   // ---- What has to move ----
 
-  bool is_hollow_on(const Copy& copy, uint32_t head) const {
+  bool stays_behind_on(const Copy& copy, uint32_t head) const {
     return shortcuts_ && shortcuts_->hollow_copy == copy.salt && shortcuts_->left_behind.contains(head);
   }
 
@@ -87,7 +87,7 @@ class LogTransfer {
   // ends in the same place.
   bool lacks(const Copy& copy, uint32_t head) const {
     const auto theirs = their_tables_.find(copy.salt);
-    if (is_hollow_on(copy, head)) return false;
+    if (stays_behind_on(copy, head)) return false;
     if (!shortcuts_ || theirs == their_tables_.end()) return true;
     const bool is_alike = theirs->second[head] == table_[head] && holds_its_units(theirs->second, head) &&
                           (ChunkEntry(table_[head]).used() || TESSERA_MUTANT(cut_chunks_are_alike));
@@ -161,7 +161,7 @@ class LogTransfer {
   ChunkTable table_for(const Copy& copy) const {
     ChunkTable table = table_;
     for (uint32_t head = 0; head < table.size(); ++head) {
-      if (!is_hollow_on(copy, head)) continue;
+      if (!stays_behind_on(copy, head)) continue;
       TESSERA_PROBE("chunk left behind");
       for (Word& word : std::span(table).subspan(head, ChunkEntry(table_[head]).units()))
         word = TESSERA_MUTANT(hollow_chunk_has_no_place) ? Word{} : as_hollow(ChunkEntry(word)).word();
@@ -198,7 +198,7 @@ class LogTransfer {
     Round round;
     for (uint32_t unit = 0; unit < theirs.size(); ++unit) {
       const ChunkEntry entry(theirs[unit]);
-      if (entry.units() == 0 || entry.open()) continue;
+      if (entry.units() == 0 || entry.open() || is_hollow(theirs[unit])) continue;
       const ChunkEntry given = entry_of_chunk(table_, unit);
       if (given.nonce() == entry.nonce() && !given.patched()) continue;
       write_range(round, owner_, copy, CopyLayout::chunk_entry(unit),
@@ -327,11 +327,16 @@ class LogTransfer {
   // a round.
   Task<bool> consult(const Copy& witness, std::span<const uint32_t> heads, std::span<const ChunkBytes> chunks,
                      std::span<std::vector<Frame>> frames) {
+    const auto table = their_tables_.find(witness.salt);
     std::map<size_t, std::string> theirs;
     Round reading;
     for (size_t i = 0; i < chunks.size(); ++i) {
       const bool has_all = chunks[i].entry.used() || common_ends_.contains(heads[i]);
       if (has_all && std::ranges::all_of(frames[i], &Frame::good)) continue;
+      // Its memory may have held the chunk before, with frames that a replay has since ruled out.
+      if (table != their_tables_.end() && is_hollow(table->second[heads[i]]) &&
+          !TESSERA_MUTANT(hollow_witness))
+        continue;
       theirs[i].resize(chunks[i].bytes.size());
       read_range(reading, owner_, witness, owner_.layout().log(chunks[i].address), theirs[i]);
     }

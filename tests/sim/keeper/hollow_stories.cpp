@@ -134,6 +134,19 @@ void a_failover_is_interrupted_in_its_replay(Stage& stage) {
   crash_the_home_and_wake(stage, paused);
 }
 
+// The keeper then reads the shard afresh, and no longer knows what the old home had.
+void the_keeper_loses_touch_in_a_transfer(Stage& stage) {
+  stage.must_reach("chunk given by an earlier try");
+  stage.put_some();
+  stage.world.run_for(1s);
+  stage.home().kill();
+  stage.until_probe("log given");
+  for (const ServerProcess& server : stage.servers)
+    stage.network.reset_connections(server.machine, &stage.keeper().last_worker());
+  stage.await_whole();
+  audit_copies(stage);
+}
+
 template <bool kPausesHome>
 void a_paused_copy_fills_the_hollow_chunks(Stage& stage) {
   stage.must_reach("hollow chunks filled in a pause");
@@ -339,6 +352,36 @@ void a_second_try_has_another_source(Stage& stage) {
   stage.expect_value("sword", "blunt");
 }
 
+// The new standby's memory has a frame of an earlier life under a hollow chunk, which no replay may take.
+void the_home_follows_a_standby(Stage& stage) {
+  ClientProcess& smith = stage.client("shield");
+  stage.put(smith, "sword", "blunt");
+  stage.world.run_for(1ms);
+  const std::string log = read(stage, log_of(stage, 1));
+  const std::string fills = read(stage, fills_of(stage, 1));
+  stage.start(smith, putting("sword", kSharp));
+  stage.until_probe("logged");
+  stage.hold(smith, stage.home());
+  smith.machine.pause();
+  const std::string longer = read(stage, log_of(stage, 1));
+  for (const size_t copy : {0, 1, 2}) {
+    overwrite(stage, log_of(stage, copy), log);
+    overwrite(stage, fills_of(stage, copy), fills);
+  }
+  stage.standby().kill();
+  fail_over_and_stop(stage);
+  overwrite(stage, log_of(stage, 2), longer);
+  stage.home().kill();
+  stage.keeper().machine.resume();
+  stage.until_failover();
+  smith.kill();
+  stage.expect_value("sword", "blunt");
+  stage.await_whole();
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("sword", "blunt");
+}
+
 }  // namespace
 
 std::vector<Story> hollow_stories() {
@@ -364,14 +407,18 @@ std::vector<Story> hollow_stories() {
        kLongLog,
        {"complete_while_hollow"}},
       {"AFailoverIsInterruptedInItsReplay", a_failover_is_interrupted_in_its_replay, kUnfolded, {}},
+      {"TheKeeperLosesTouchInATransfer",
+       the_keeper_loses_touch_in_a_transfer,
+       kUnfolded,
+       {"each_try_plans_anew"}},
       {"APausedStandbyFillsTheHollowChunks",
        a_paused_copy_fills_the_hollow_chunks<false>,
        kUnfolded,
-       {"hollow_chunk_has_no_place", "failover_with_hollow_chunks"}},
+       {"hollow_chunk_has_no_place", "revival_with_hollow_chunks"}},
       {"APausedHomeFillsTheHollowChunks",
        a_paused_copy_fills_the_hollow_chunks<true>,
        kUnfolded,
-       {"failover_with_hollow_chunks"}},
+       {"revival_with_hollow_chunks"}},
       {"AReplayPublishesWhatThePausedHomeLacks",
        a_replay_publishes_what_the_paused_home_lacks,
        kUnfolded,
@@ -404,6 +451,10 @@ std::vector<Story> hollow_stories() {
        {.fold_age_ms = 300},
        {"hollow_chunk_is_sound"}},
       {"AFrameLiesBeyondTheHeirsFill", a_frame_lies_beyond_the_heirs_fill, kUnfolded, {"fill_is_the_end"}},
+      {"TheHomeFollowsAStandby",
+       the_home_follows_a_standby,
+       {.m = 2, .servers = 8, .fold_age_ms = 600'000, .log_unit_bytes = 1024},
+       {"hollow_witness"}},
       {"ASecondTryHasAnotherSource", a_second_try_has_another_source, kLevel4, {"every_try_is_the_first"}},
   };
 }
