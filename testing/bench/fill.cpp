@@ -13,8 +13,6 @@ namespace {
 
 constexpr Nanos kLongestPoll = 100 * kMillisecond;
 constexpr Nanos kLongestStall = 60 * kSecond;
-constexpr size_t kRefusalsOfATurn = 256;
-constexpr size_t kMostPutOff = 100'000;
 
 // Of one client.
 struct alignas(64) Progress {
@@ -44,29 +42,22 @@ class Filler {
   }
 
  private:
-  // A slow shard refuses its keys. They are put off, so that it does not hold up the others.
   void issue() {
-    size_t refusals = 0;
-    const auto goes_on = [&] { return in_flight_ < job_.in_flight && refusals < kRefusalsOfATurn; };
-    for (size_t left = put_off_.size(); left > 0 && goes_on(); --left, put_off_.pop_front())
-      refusals += put(put_off_.front()) ? 0 : 1;
-    for (refusals = 0; next_ < job_.keys && put_off_.size() < kMostPutOff && goes_on();
-         next_ += job_.clients) {
+    while (!failed_.empty() && put(failed_.front())) failed_.pop_front();
+    for (; failed_.empty() && next_ < job_.keys && put(static_cast<uint32_t>(next_)); next_ += job_.clients)
       is_stored_.push_back(false);
-      refusals += put(static_cast<uint32_t>(next_)) ? 0 : 1;
-    }
   }
 
-  // False if the key has been put off.
+  // False if it has to wait for answers.
   bool put(uint32_t key) {
-    if (driver_->submit(
+    if (in_flight_ == job_.in_flight) return false;
+    if (!driver_->submit(
             {TESSERA_PUT, key, content_.key(key), content_.value(key, stamp_, job_.value_size)})) {
-      ++in_flight_;
-      return true;
+      ++progress_.busy;
+      return false;
     }
-    ++progress_.busy;
-    put_off_.push_back(key);
-    return false;
+    ++in_flight_;
+    return true;
   }
 
   void collect() {
@@ -92,7 +83,7 @@ class Filler {
     if (response.status == TESSERA_FULL) throw Failure("cannot store the keys: " + cause);
     first_failure_.offer(cause);
     ++progress_.repeated;
-    put_off_.push_back(response.tag);
+    failed_.push_back(response.tag);
   }
 
   void post_progress() {
@@ -113,8 +104,8 @@ class Filler {
 
   uint64_t first_unstored_;
   uint64_t next_;
-  std::deque<bool> is_stored_;    // From `first_unstored_` to `next_`.
-  std::deque<uint32_t> put_off_;  // Refused, or failed.
+  std::deque<bool> is_stored_;  // From `first_unstored_` to `next_`.
+  std::deque<uint32_t> failed_;
   size_t in_flight_ = 0;
   Nanos stored_at_ = now();
 };
