@@ -76,6 +76,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [The index: from levels to a rehash](index.md)
 - [The index in parts](index-in-parts.md)
 - [Bulk loads](bulk-loads.md)
+- [Rehearsing five billion keys](rehearsing-five-billion.md)
 - [Logs that change size](log-sizes.md)
 - [Placed keys, and shards that split](splits.md)
 

@@ -24,6 +24,7 @@ The figure only starts rehashes that keys could have started. So the rules for f
 | it meets | rule | test |
 |---|---|---|
 | A full cluster | `Resizer::awaited_keys`, and a shard that is pressed ignores the figure. | `AnAnnouncementTakesNoRoomFromValues` |
+| A fuller neighbour | `Budget::leaves_neighbours_room` | `AnAnnouncementTakesNoRoomFromANeighbour` |
 | A split | The share follows the shard's slice. | The profile `changes` |
 | A loss | An index with many lost slots doubles only if that fits. | None. Only a restore into an empty cluster was tried, with 1.5 million keys. |
 | No keeper or no etcd | The figure is in each view. `tune` needs etcd. | |

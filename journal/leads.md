@@ -59,7 +59,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - A split's child is born only once a copy of the parent answers. While the parent is stranded, the child's keys answer "unavailable" and not "lost". From reading.
 - While etcd is down, a parent's view keeps its child's first one, so a view that is nearly full may not fit a failover. From reading.
-- A shard whose index had grown for announced keys in a group of its own failed over to a server of its former group. The two shards there then refused puts as full, although the cluster had one key in its workload, and still did so 0.5 s after that copy was dropped. The likely cause is that berths are sized by the largest neighbour's copy, while only a shard that is full itself gives up an announced index. Seen once, in seed 67 of `changes` with [a trial fix](bugs/announced-index-fills-the-view.md).
+- A shard whose index had grown for announced keys in a group of its own failed over to a server of its former group. The two shards there then refused puts as full, although the cluster had one key in its workload, and still did so 0.5 s after that copy was dropped. Berths are sized by the largest neighbour's copy. An announced index [now gives way](bugs/announced-index-takes-a-neighbours-room.md) to the shards of its own group, but not to those of another. Seen once, in seed 67 of `changes` with [a trial fix](bugs/announced-index-fills-the-view.md).
 - Only growth for announced keys leaves the view room for the copies of a failover. Keys that have come, a larger log or more members can still take that room. At the planned 64 KiB, 40 servers and m = 2, that needs well over 1,000 extents a copy. From reading.
 - No test of CI runs real processes with `--lease-ms 0`. One run of `chaos` for 20 s passed.
 - The mutant `etcd_votes` still also takes out the doubt of a view, since its extra vote would count for the absent too.

@@ -17,6 +17,10 @@ constexpr Duration kLeastPatience = 100ms;
 constexpr uint64_t kFewLostIn = 64;  // Slots.
 // An index that stays large for the next wave of keys may take so much of the room that is left.
 constexpr uint64_t kHoldCostsOneIn = 8;
+// An index grows for announced keys only while a fuller neighbour's lead could grow to so many percent. It
+// gives the room back at the second figure, which leaves it time to shrink before a neighbour is full.
+constexpr uint64_t kNeighboursRoomToGrow = 150;
+constexpr uint64_t kNeighboursRoomToStay = 120;
 constexpr uint64_t kOverflowSample = 1024;
 constexpr uint64_t kLoadSample = 8192;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
@@ -101,12 +105,19 @@ bool Resizer::shrinking_makes_room() const {
          budget_.has_room_for(1, slots_for(owner_.view(), skew_.weigh(segments_.totals().keys)));
 }
 
+// Every berth of the group is as large as its largest copy, so an empty index takes room from all its shards.
+bool Resizer::announcement_crowds_neighbours() const {
+  const View& view = owner_.view();
+  return announced_keys(view) > segments_.totals().keys &&
+         !budget_.leaves_neighbours_room(0, kNeighboursRoomToStay);
+}
+
 IndexSizing::Pressure Resizer::pressure() const {
   using enum IndexSizing::Pressure;
   if (will_make_room()) return kToGrow;
   const int64_t gain = budget_.gain_by(slots_for(owner_.view(), segments_.totals().keys));
   if (gain <= 0) return kNone;
-  if (owner_.full() || budget_.spare_bytes() == 0) return kToShrink;
+  if (owner_.full() || budget_.spare_bytes() == 0 || announcement_crowds_neighbours()) return kToShrink;
   return storable_bytes(owner_.geometry(), gain) > budget_.spare_bytes() / kHoldCostsOneIn ? kToEndHold
                                                                                            : kNone;
 }
@@ -125,7 +136,8 @@ uint64_t Resizer::awaited_keys() const {
   const auto fit = [&](uint64_t keys) {
     const uint64_t slots = slots_for(view, keys);
     return (extents_with(view, slots) <= most_extents || TESSERA_MUTANT(announcement_fills_the_view)) &&
-           budget_.has_room_for(sizing_.bytes_until(keys), slots);
+           budget_.has_room_for(sizing_.bytes_until(keys), slots) &&
+           (keys <= most_keys(view) || budget_.leaves_neighbours_room(slots, kNeighboursRoomToGrow));
   };
   return most_that(fit, may_grow ? announced : std::min(announced, most_keys(view)));
 }

@@ -56,6 +56,7 @@ class Resizer {
   bool is_to_grow() const;
   bool has_many_lost_slots() const;
   bool should_drop_given_up() const;
+  bool announcement_crowds_neighbours() const;
   IndexSizing::Pressure pressure() const;
   uint64_t awaited_keys() const;
   std::optional<IndexSizing::Wish> find_wish() const;

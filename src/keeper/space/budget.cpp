@@ -52,6 +52,15 @@ bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
          contents_.stored_bytes + bytes <= storable_with(berth_with(keys_for(owner_.view(), index_slots), 0));
 }
 
+bool Budget::leaves_neighbours_room(uint64_t index_slots, uint64_t percent) {
+  if (!room_ || TESSERA_MUTANT(announcement_ignores_neighbours)) return true;
+  const CopySize size =
+      size_with(std::max(contents_.keys, keys_for(owner_.view(), index_slots)), owner_.layout().extents());
+  const uint64_t lead =
+      neighbours_.most_stored() - std::min(neighbours_.most_stored(), contents_.stored_bytes);
+  return lead == 0 || contents_.stored_bytes + (lead * percent / 100) <= share_with(size);
+}
+
 int64_t Budget::gain_by(uint64_t index_slots) {
   if (!room_) return 0;
   const CopySize size = size_with(contents_.keys, CopyLayout(owner_.geometry(), index_slots).extents() +
@@ -81,8 +90,18 @@ bool Budget::has_room_for_log(uint64_t log_bytes, uint64_t percent) {
 
 bool Budget::has_room_with_homes(uint32_t homes) {
   if (!knows_room()) return true;
-  const uint64_t keys = std::max(contents_.keys, announced_keys(owner_.view()));
-  const CopySize size = berth_with(with_margin(keys), owner_.layout().extents());
+  const auto size_for = [&](uint64_t keys) {
+    return berth_with(with_margin(keys), owner_.layout().extents());
+  };
+  // Beside an index that leaves no room at all, any number of homes would seem as good as another. That
+  // is the right answer only once there can be no more.
+  const auto leaves_room = [&](uint64_t more) {
+    return quota_with(size_for(contents_.keys + more)).columns > 0 ||
+           homes >= group_of(owner_.view()).listed.size() || TESSERA_MUTANT(announcement_fills_the_homes);
+  };
+  const uint64_t announced = announced_keys(owner_.view());
+  const uint64_t coming = most_that(leaves_room, announced - std::min(announced, contents_.keys));
+  const CopySize size = size_for(contents_.keys + coming);
   auto known = outgrown_at_.find({size, homes});
   if (known == outgrown_at_.end())
     known = outgrown_at_.try_emplace({size, homes}, room_->outgrows_homes_at(size, homes)).first;

@@ -27,6 +27,9 @@ class Budget {
   uint64_t spare_bytes() const { return storable_ - std::min(storable_, contents_.stored_bytes); }
   // Whether it could accept so many more beside an index of that size.
   bool has_room_for(uint64_t bytes, uint64_t index_slots);
+  // Whether the fullest neighbour would have room if the berths were sized by this index, once it has at
+  // least so many slots. What it stores beyond this shard counts with so many percent.
+  bool leaves_neighbours_room(uint64_t index_slots, uint64_t percent);
   // The data columns that an index of that size would add to its quota.
   int64_t gain_by(uint64_t index_slots);
   // Whether a segment could still be cleaned if the copies had so many extents.

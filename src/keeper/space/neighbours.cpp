@@ -38,6 +38,13 @@ void Neighbours::add(Footprint shard) {
     largest_unsplit_ = std::max<uint64_t>(largest_unsplit_, shard.copy_extents);
 }
 
+uint64_t Neighbours::most_stored() const {
+  uint64_t most = 0;
+  for (const Footprint shard : shards_)
+    most = std::max(most, uint64_t{shard.stored_bytes} << shard.splits >> splits_);
+  return most;
+}
+
 uint64_t Neighbours::excess_over(uint64_t share) const {
   uint64_t excess = 0;
   for (const Footprint shard : shards_)

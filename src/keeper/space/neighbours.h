@@ -34,6 +34,8 @@ class Neighbours {
       berth.extents = own.extents + berth_for(present).extents - present.extents;
     return berth;
   }
+  // What the fullest of them stores.
+  uint64_t most_stored() const;
   // What they store beyond `share` each.
   uint64_t excess_over(uint64_t share) const;
   // What a shard stores on average, if this one stores so much.

@@ -369,6 +369,24 @@ void unequal_shards_fill_a_group(Stage& stage) {
   expect(!stage.run(stage.inspect()).find(lost.role.address)->holds_data, "every block is rebuilt");
 }
 
+// No key ever comes to the other shards, so they are never full themselves.
+void an_announcement_takes_no_room_from_a_neighbour(Stage& stage) {
+  const auto values_that_fit = [](Stage& on) {
+    ClientProcess& client = on.client();
+    uint64_t keys = 0;
+    // Shards hear of each other only once a second.
+    for (; put_placed(on, client, keys, 2, kValue); ++keys) on.world.run_for(20ms);
+    return keys;
+  };
+  Stage control = stage.twin();
+  const uint64_t usual = values_that_fit(control);
+  stage.edit([](Spec& spec) { spec.tuning.keys = 20'000; });
+  stage.world.run_for(8s);
+  expect(stage.view().slots() >= 6000, "the homes are spread, and the empty indexes grow");
+  const uint64_t count = values_that_fit(stage);
+  expect(count >= usual * 9 / 10, fmt::format("{} values fit, and not just {}", usual, count));
+}
+
 // Until its heir has a keeper, nobody reports on the large index.
 void the_home_of_a_large_index_crashes_beside_full_shards(Stage& stage) {
   ClientProcess& client = stage.client();
@@ -436,6 +454,10 @@ std::vector<Story> room_stories() {
        unequal_shards_fill_a_group<false>,
        wide,
        {"neighbours_fit_their_shares"}},
+      {"AnAnnouncementTakesNoRoomFromANeighbour",
+       an_announcement_takes_no_room_from_a_neighbour,
+       wide,
+       {"announcement_ignores_neighbours", "announcement_fills_the_homes"}},
       {"TheHomeOfALargeIndexCrashesBesideFullShards",
        the_home_of_a_large_index_crashes_beside_full_shards,
        wide,
