@@ -28,4 +28,6 @@ With turns of up to 160 ms, 39 seeds of 60 failed before, and 54 of 450 do now. 
 - Growing fourfold or sixteenfold while inserts are slowed left a half and two thirds of the failures.
 - Making a short lap of catching up one step took the 23 to 20.
 
+**What is left at 100 ms.** Seeds 89 and 794 of the first 1,500 still fail. In both, the second rehash takes 6 s and ends with only 576 or 696 slots for the 360 keys, and a third follows. That suggests that the second was sized before any insert had been blocked, and that one of its tiny tables then overflowed by chance. It was not traced further.
+
 **Tests.** `ABurstOfInsertsWaitsForTheIndexToGrow` must pass. `ABurstOfInsertsWaitsForAStillSlowerKeeper` is expected to fail. `InsertsThatHaveWaitedCountAgainstTheLog` and `ASmallIndexGrowsInOneStep` fail without the two parts.

@@ -258,7 +258,8 @@ Task<> Changes::mend_etcd() {
   const Spec wanted = spec_;
   co_await edit([&](Spec& spec) {
     spec.servers = wanted.servers;
-    spec.tuning = wanted.tuning;
+    // An upgrade that they have not heard of is lost too, and so is the tuning that needs it.
+    if (spec.level >= wanted.level) spec.tuning = wanted.tuning;
     add_shards(spec, wanted.shards());
     spec.splits_from = wanted.splits_from;
   });
