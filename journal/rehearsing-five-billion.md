@@ -20,6 +20,6 @@ All runs had four cores of a busy Intel Xeon, and no link-time optimisation. Eac
 A key takes 143 bytes. Its record is 56 and its parity 7. The two copies of the index take 79, with the announcement's eighth. It costs the loader 5.6 µs, the servers 2, and the keepers 1.1 to 1.9.
 With 40 encrypted servers and 80 shards, 3 million keys took the loaders 7.3 µs and 0.023 messages each, or 14 and 0.084 with 32 loaders on the four cores. No put failed there, or with round trips of 30 ms.
 
-**So links will bind, and not cores.** A loader receives 785 bytes for a key, and sends 381. And before the load, keepers must send 390 GB of empty index, because each empty slot has a random version. Both totals are derived.
+**The forecast was that links would bind,** and the load take 7.5 minutes. It was wrong: on separate machines [admission](one-admission.md) first held the loaders to 1.1 million keys a second. The run with long round trips had already shown many refusals, and only 23,000 keys a second for one client, which was put down to the delay's own cost. A loader receives 785 bytes for a key, and sends 381. And before the load, keepers must send 390 GB of empty index, because each empty slot has a random version. Both totals are derived.
 
 **What failed.** A loader goes at the pace of its slowest shard. So it tried to put off the keys that such a shard refuses, and go on with the others. With one of ten servers paused at a time, two clients made 118,000 keys a second, against 120,000 without. Presumably that shard's accepted puts fill the window first. It was taken out again.
