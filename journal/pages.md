@@ -31,6 +31,11 @@ A restore was the hard case, since its parts may write a page hours before the h
 
 `restore --at` takes each shard at its own moment, so a head may be a second ahead of its pages or behind them. An archived collection therefore does not begin to have pages. One that had them first follows the model's rules for syncs.
 
+## `RENAME`
+
+Pages bear their collection's name, so that a prefix chooses them for the archive or a restore. Leaving them under the old name would need a forwarding record for the sweeps, and a restore of the new name would miss them. So the transaction copies them, which took 0.33 s for a million members. Up to 1 MiB it makes a whole head instead.
+The copies get new ids and belong to that one transaction. With the old ids, renaming a key back could meet the sweep of its former pages.
+
 ## Speed
 
 The first version copied the head for each command, as a whole head does. A plan of 800 pipelined `ZINCRBY`s grew it to over 100 KB, and copying and page faults took about half of the gateway's time: 53 µs a command. A plan now parks the changes beside a short head (`src/collection/parking.h`). That, a smaller table of pages and a guessed start for searches together gave 25 µs. Both runs were on a machine with a load average over 75.
@@ -47,7 +52,7 @@ The head is a value, so [the rows for collections](collections.md#where-they-mee
 | The client's other requests | `Transactions::hold` | the four `APaged…AnswersAsAWholeOne`, `AMissingPageIsLost` |
 | An intent | A merge's update waits like any write. Steps that read run before the commit. | the same stories |
 | Expiry, a wrong clock | Only the head expires. A claim's time serves only for progress. | `AnExpiredBoardLeavesNoPage`. No wrong clock was tried. |
-| A delete and a new life | The claim goes with the head. | `PagesAgainstRedis` |
+| A delete and a new life | The claim goes with the head. | `PagesAgainstRedis`, `AreCopiedForARenameAndThenLiveApart`, `ASweepMeetsThePagesOfARename` |
 | Folding, cleaning, a rehash, a split | Pages are keys. | Folding in every story. The others were not tried. |
 | The archive, a power cut | `PageHost::sync`, `Merges::is_due` | `TheArchiveAlwaysHasAHeadsPages` |
 | A backup, a restore, a loss | `save_paged`, `is_spared`, `without_claims`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. No refill after a partial loss was tried. |
@@ -56,4 +61,4 @@ The head is a value, so [the rows for collections](collections.md#where-they-mee
 | Programs of 0.4.0 | `Planner::check_format` | `HeadsAndHiddenKeysWaitForTheUpgrade` |
 | A slow poller, the I/O thread, bindings | The store does it all, inside its polls. A flush or a close waits for small merges. | |
 | Encryption and rights | A page's key has its collection's name. | |
-| Ten times the size | A command visits about two levels for each threefold growth. The cache has a limit, and so has one command. | `WhatWouldWriteTooMuchIsRefused` |
+| Ten times the size | The levels grow in number with the logarithm of the size. The cache has a limit, and so has one command. | `WhatWouldWriteTooMuchIsRefused` |

@@ -136,7 +136,7 @@ std::string Editor::keep_the_rest() {
 }
 
 void Editor::drop_from_pages(Span span) {
-  const EntryList entries = old_.index(0).slice(span);
+  const EntryList& entries = old_.paged_slice(span);
   for (const Bytes entry : entries) remove(entry);
   // A push may have moved the bound already.
   const Summary& old = old_.paged_->summary;  // NOLINT(bugprone-unchecked-optional-access)

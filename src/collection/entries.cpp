@@ -16,8 +16,14 @@ EntryList Entries::without_labels(EntryList entries) const {
   return entries;
 }
 
+const EntryList& Entries::paged_slice(Span span) const {
+  if (span.first != sliced_from_ || span.size() != sliced_.size()) sliced_ = index(0).slice(span);
+  sliced_from_ = span.first;
+  return sliced_;
+}
+
 EntryList Entries::slice(Span span) const {
-  if (paged_) return without_labels(index(0).slice(span));
+  if (paged_) return without_labels(paged_slice(span));
   EntryList entries(span.size());
   for (size_t i = 0; i < span.size(); ++i) entries[i] = whole_[span.first + i];
   return entries;
@@ -93,8 +99,25 @@ EntryList Entries::scan(uint64_t& cursor, size_t count) const {
   return by_name().between(first, end);
 }
 
-std::string Entries::copy() const {
-  if (size() * sizeof(uint32_t) > kMaxHeadBytes) refuse_size();
+std::string Entries::copy_to(Bytes target) const {
+  PagedHead paged = paged_.value_or(PagedHead());
+  uint64_t bytes = paged.change_bytes();
+  for (const Level& level : paged.levels) bytes += level.bytes;
+  if (LevelCopies* copies = shelf_.cache->copies(); copies != nullptr && bytes > kMaxHeadBytes) {
+    bool has_all = true;
+    for (Level& level : paged.levels) {
+      auto copy = std::ranges::find_if(
+          *copies, [&](const LevelCopy& each) { return each.level.id == level.id && each.target == target; });
+      if (copy == copies->end())
+        copy = copies->insert(copy, {std::string(shelf_.name), std::string(target), level});
+      has_all = has_all && copy->id;
+      level.id = copy->id.value_or(Word{});
+    }
+    paged.claims.clear();
+    // The refusal stands only if the target may have no pages.
+    if (!has_all) refuse_size();
+    return paged.encode();
+  }
   EntryList entries = all();
   if (type_ == TESSERA_HASH || type_ == TESSERA_SET)
     std::ranges::sort(entries, {}, [this](Bytes entry) { return name_of(type_, entry); });

@@ -32,8 +32,8 @@ class Entries {  // NOLINT(bugprone-exception-escape): see PagedHead.
   // Of a sorted set. It counts an entry with that key too, if `through`.
   size_t count_before(const Key& key, bool through = false) const;
 
-  // The whole head of a copy. It throws if that would be too large.
-  std::string copy() const;
+  // The head of a copy with that name. See LevelCopy.
+  std::string copy_to(Bytes target) const;
 
  private:
   friend class Editor;
@@ -42,6 +42,8 @@ class Entries {  // NOLINT(bugprone-exception-escape): see PagedHead.
     return {*paged_, type_, number, shelf_};
   }  // NOLINT(bugprone-unchecked-optional-access)
   Index by_name() const { return index(indexes_of(type_) - 1); }
+  // With their labels. A pop asks for the same ones twice.
+  const EntryList& paged_slice(Span span) const;
   EntryList without_labels(EntryList entries) const;
   // Where a whole head has such an entry, or would have it.
   size_t place_of(Bytes entry) const;
@@ -52,6 +54,8 @@ class Entries {  // NOLINT(bugprone-exception-escape): see PagedHead.
   Shelf shelf_;
   Run whole_;
   std::optional<PagedHead> paged_;
+  mutable size_t sliced_from_ = 0;
+  mutable EntryList sliced_;
 };
 
 // Makes a new head. Its calls may come in any order, but each is about another entry, and positions are those

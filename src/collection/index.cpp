@@ -140,12 +140,46 @@ std::optional<Index::Spot> Index::seek(size_t layer, const Key& key, bool throug
 
 // ---- All layers ----
 
-Index::Spots Index::seek_all(const Key& key, bool through) const {
-  Spots spots;
-  for (size_t layer = 0; layer < layers(); ++layer) {
-    if (const std::optional<Spot> spot = seek(layer, key, through)) spots.push_back(*spot);
+// It goes down all the trees side by side, so that their waits for memory overlap.
+Index::Spots Index::seek_levels(const Key& key, bool through) const {
+  struct Descent {
+    size_t layer;
+    uint32_t height;
+    const Page* page;
+  };
+  PageCache& cache = *shelf_.cache;
+  Spots spots(layers());
+  boost::container::small_vector<Descent, 16> descents;
+  for (size_t layer = runs_.size(); layer < layers(); ++layer) {
+    const Page* root = size_of(layer) > 0 ? cache.prefetch({level(layer).id, tree(layer).root}) : nullptr;
+    if (root != nullptr) descents.push_back({layer, tree(layer).height, root});
   }
-  if (spots.size() < layers()) throw Miss();
+  while (!descents.empty()) {
+    for (const Descent& descent : descents) {
+      cache.use(*descent.page);
+      descent.page->prefetch_for(key.number);
+    }
+    size_t left = 0;
+    for (const auto [layer, height, page] : descents) {
+      const size_t at = page->count_before(key, through || height > 0);
+      if (height == 0) {
+        spots[layer] = {&page->run, page, at};
+      } else if (const Page* child = cache.prefetch(
+                     {level(layer).id, static_cast<uint32_t>(page->child(std::max<size_t>(at, 1) - 1))})) {
+        descents[left++] = {layer, height - 1, child};
+      }
+    }
+    descents.resize(left);
+  }
+  return spots;
+}
+
+Index::Spots Index::seek_all(const Key& key, bool through) const {
+  Spots spots = seek_levels(key, through);
+  for (size_t layer = 0; layer < layers(); ++layer) {
+    if (spots[layer].run == nullptr) spots[layer] = seek(layer, key, through).value_or(Spot{});
+  }
+  if (std::ranges::count(spots, nullptr, &Spot::run) != 0) throw Miss();
   return spots;
 }
 
@@ -155,9 +189,11 @@ Findings Index::find(const EntryList& names) const {
   for (const Bytes name : names) {
     const Key key{number_of_name(name), name};
     std::optional<Bytes> marked;
+    Spots spots;
     for (size_t layer = 0; layer < layers() && !marked; ++layer) {
-      if (size_of(layer) == 0) continue;
-      const std::optional<Spot> spot = seek(layer, key, false);
+      if (layer == runs_.size()) spots = seek_levels(key, false);
+      const bool has_spot = layer >= runs_.size() && spots[layer].run != nullptr;
+      const std::optional<Spot> spot = has_spot ? spots[layer] : seek(layer, key, false);
       has_missed = has_missed || !spot;
       if (spot) marked = match(*spot, key);
     }

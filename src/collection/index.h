@@ -56,6 +56,8 @@ class Index {
   std::optional<Spot> descend(size_t layer, auto count_before) const;
   std::optional<Spot> seek(size_t layer, const Key& key, bool through) const;
 
+  // The spots in the levels whose pages are at hand. The others have no run, and nothing is noted.
+  Spots seek_levels(const Key& key, bool through) const;
   Spots seek_all(const Key& key, bool through) const;
   void expect(const Key& first, const Key& last) const;
   Key locate(size_t rank) const;

@@ -3,9 +3,10 @@
 namespace tessera::collection {
 namespace {
 
-// A merge takes at least so many levels, the last of which is no larger than the others together. So a
-// change is rewritten about once for each threefold growth, and a search visits about two levels for each.
+// A merge takes at least three levels, the last of which is at most twice as large as the others together.
+// Each further level costs a search more than merging it costs the writer.
 constexpr size_t kLeastMerged = 3;
+constexpr uint64_t kMostGrowth = 2;
 // All levels are merged once they hold so many entries for each that is left.
 constexpr uint64_t kMostStoredForEach = 3;
 // With more, changes stay in the head, whose limit then holds the writers back until merges have caught up.
@@ -86,7 +87,7 @@ Span choose_merge(const PagedHead& head) {
     Span chosen;
     uint64_t newer_bytes = 0;
     for (size_t last = first; last < count && !is_claimed[last]; newer_bytes += head.levels[last++].bytes) {
-      if (last + 1 - first >= kLeastMerged && head.levels[last].bytes <= newer_bytes)
+      if (last + 1 - first >= kLeastMerged && head.levels[last].bytes <= kMostGrowth * newer_bytes)
         chosen = {first, last + 1};
     }
     if (chosen.size() > 0) return chosen;

@@ -36,10 +36,22 @@ std::string Page::heading(Order order, uint64_t position, int64_t weight) {
   return std::string(bytes_of(order)).append(bytes_of(position)).append(bytes_of(weight));
 }
 
+// The time goes on fetching cache lines, and hashes are spread evenly. So a search starts from here.
+size_t Page::guess(uint64_t number) const {
+  const double place = number > least_ ? static_cast<double>(number - least_) * spread_ : 0;
+  return static_cast<size_t>(std::min(place, static_cast<double>(numbers_.size() - 1)));
+}
+
+void Page::prefetch_for(uint64_t number) const {
+  constexpr size_t kInALine = 8;
+  const size_t at = guess(number);
+  for (const size_t near : {at - std::min(at, kInALine), at, std::min(at + kInALine, numbers_.size() - 1)})
+    __builtin_prefetch(&numbers_[near]);
+  __builtin_prefetch(&weights_[at]);
+}
+
 size_t Page::count_before(const Key& key, bool through) const {
-  // The time goes on fetching cache lines, and hashes are spread evenly. So it starts from a guess.
-  const double guess = key.number > least_ ? static_cast<double>(key.number - least_) * spread_ : 0;
-  size_t low = static_cast<size_t>(std::min(guess, static_cast<double>(run.size() - 1)));
+  size_t low = guess(key.number);
   size_t high = low + 1;
   for (size_t step = 4; low > 0 && numbers_[low] >= key.number; step *= 2)
     high = std::exchange(low, low - std::min(step, low));
@@ -68,16 +80,33 @@ const std::shared_ptr<const Page>* PageCache::place_of(PageId id) const {
   return place != nullptr && *place ? place : nullptr;
 }
 
-const Page* PageCache::find(PageId id) {
-  const auto* found = place_of(id);
-  if (found == nullptr) return nullptr;
-  const Page& page = **found;
-  if (page.last_run_ != run_) {
-    expect_bytes(page.held_bytes());
-    page.last_run_ = run_;
-    run_bytes_ += page.held_bytes();
+const Page* PageCache::prefetch(PageId id) {
+  recent_.resize(kRecentRows);
+  auto& [row_id, row] = recent_[recent_place(row_of(id))];
+  if (row == nullptr || row_id != row_of(id)) {
+    const auto found = rows_.find(row_of(id));
+    if (found == rows_.end()) return nullptr;
+    row_id = found->first;
+    row = &found->second;
   }
-  return &page;
+  const Page* page = row->pages[id.number % Row::kPages].get();
+  if (page == nullptr) return nullptr;
+  __builtin_prefetch(page);
+  __builtin_prefetch(&page->run);
+  return page;
+}
+
+void PageCache::use(const Page& page) {
+  if (page.last_run_ == run_) return;
+  expect_bytes(page.held_bytes());
+  page.last_run_ = run_;
+  run_bytes_ += page.held_bytes();
+}
+
+const Page* PageCache::find(PageId id) {
+  const Page* page = prefetch(id);
+  if (page != nullptr) use(*page);
+  return page;
 }
 
 void PageCache::expect_bytes(uint64_t bytes) const {
@@ -121,7 +150,9 @@ void PageCache::drop(PageId id) {
   if (place_of(id) == nullptr) return;
   const auto row = rows_.find(row_of(id));
   bytes_ -= std::exchange(row->second.pages[id.number % Row::kPages], nullptr)->held_bytes();
-  if (--row->second.count == 0) rows_.erase(row);
+  if (--row->second.count > 0) return;
+  if (!recent_.empty()) recent_[recent_place(row->first)] = {};
+  rows_.erase(row);
 }
 
 }  // namespace tessera::collection

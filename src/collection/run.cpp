@@ -33,7 +33,7 @@ void RunWriter::keep_until(size_t position) {
   const Span span{std::exchange(next_, position), position};
   const auto shift = static_cast<uint32_t>(out_.size() - origin_ - old_.start(span.first));
   out_ += old_.bytes(span);
-  ends_.resize(ends_.size() + span.size());
+  ends_.resize(ends_.size() + span.size(), boost::container::default_init);
   uint32_t* const ends = &ends_[ends_.size() - span.size()];
   const Run old = old_;  // The compiler then knows that the stores leave it alone.
   for (size_t i = 0; i < span.size(); ++i) ends[i] = old.end(span.first + i) + shift;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <ranges>
 #include <string>
 #include <utility>
@@ -77,7 +78,7 @@ class RunWriter {
   size_t origin_;
   Run old_;
   size_t next_ = 0;  // Of the old entries.
-  std::vector<uint32_t> ends_;
+  boost::container::small_vector<uint32_t, 256> ends_;
 };
 
 }  // namespace tessera::collection

@@ -24,7 +24,16 @@ constexpr int64_t kSparedFromMs = int64_t{1} << 62;
 constexpr int64_t expiry_of_restored_page(int64_t now_ms) {
   return kSparedFromMs + now_ms + (int64_t{24} * 3600 * 1000);
 }
-constexpr bool is_spared(int64_t expires_at_ms, int64_t now_ms) {
+// The pages that a transaction copies for a RENAME have no head to be claimed in. It commits within the first
+// of these times or not at all, and they are spared for the second, unless a head is known to have dropped
+// them.
+constexpr int64_t kCommitCopiesWithinMs = 120'000;
+constexpr int64_t kCopiesSparedMs = 300'000;
+constexpr int64_t kCopiedFromMs = int64_t{1} << 61;
+constexpr int64_t expiry_of_copied_page(int64_t now_ms) { return kCopiedFromMs + now_ms + kCopiesSparedMs; }
+
+constexpr bool is_spared(int64_t expires_at_ms, int64_t now_ms, bool was_named) {
+  if (expires_at_ms < kSparedFromMs) return !was_named && expires_at_ms > kCopiedFromMs + now_ms;
   return expires_at_ms != kPageExpiry && expires_at_ms > kSparedFromMs + now_ms;
 }
 

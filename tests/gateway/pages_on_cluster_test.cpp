@@ -92,11 +92,25 @@ TEST_F(PagesOnCluster, AScanMissesNoFieldWhileOthersAreRemoved) {
 TEST_F(PagesOnCluster, WhatWouldWriteTooMuchIsRefused) {
   RawClient redis = connect();
   fill(redis, "ZADD", "board");
-  for (const char* line : {"COPY board other", "ZUNIONSTORE other 1 board", "ZREMRANGEBYRANK board 0 5500"})
+  for (const char* line : {"ZUNIONSTORE other 1 board", "ZREMRANGEBYRANK board 0 5500"})
     EXPECT_THAT(redis(line), StartsWith("-ERR one command may write at most 1 MiB")) << line;
   EXPECT_EQ(redis("ZREMRANGEBYRANK board 1000 -1"), integer_reply(kMembers - 1000));
   EXPECT_EQ(redis("RENAME board other"), "+OK\r\n");
   EXPECT_EQ(redis.call({"ZREVRANK", "other", member(0)}), integer_reply(999));
+}
+
+TEST_F(PagesOnCluster, AreCopiedForARenameAndThenLiveApart) {
+  RawClient redis = connect();
+  fill(redis, "ZADD", "board");
+  const std::string all = redis("ZRANGE board 0 -1");
+  ASSERT_EQ(redis("COPY board yesterday"), integer_reply(1));
+  for (const char* line : {"MULTI", "RENAME board spare", "ZREMRANGEBYRANK spare 0 9", "RENAME spare board"})
+    redis(line);
+  ASSERT_EQ(redis("EXEC"), "*3\r\n+OK\r\n:10\r\n+OK\r\n");
+  const Newcomer other(cluster);
+  EXPECT_EQ(other.connect().call({"ZRANK", "board", member(9000)}), integer_reply(8990));
+  ASSERT_EQ(redis("DEL board"), integer_reply(1));
+  EXPECT_TRUE(other.connect()("ZRANGE yesterday 0 -1") == all);
 }
 
 TEST_F(PagesOnCluster, ComeBackFromBothBackupsAndTheArchive) {

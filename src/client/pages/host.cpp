@@ -73,18 +73,20 @@ Task<Cause> PageHost::write(std::unique_ptr<Submission> request, Time deadline) 
   co_return errand.cause;
 }
 
-Task<bool> PageHost::put(Bytes name, std::shared_ptr<const Page> page) {
+Task<> PageHost::put(Bytes name, std::shared_ptr<const Page> page, int64_t expiry_ms, Cause& failure) {
   const std::string key = key_of_page(name, page->id.level, page->id.number);
   cache->add(page, now_ms());
   for (const Time deadline = usual_deadline(); env.now() < deadline;) {
     auto request = std::make_unique<Submission>(
-        TESSERA_PUT, 0, Record{.expires_at_ms = kPageExpiry, .key = key, .value = page->stored()},
+        TESSERA_PUT, 0, Record{.expires_at_ms = expiry_ms, .key = key, .value = page->stored()},
         KeyHash(key, cluster.geometry().hash_seed));
-    request->expires_at_ms = kPageExpiry;
+    request->expires_at_ms = expiry_ms;
     const Cause cause = co_await write(std::move(request), deadline);
-    if (cause.status != TESSERA_UNKNOWN) co_return cause.status == TESSERA_OK;
+    if (cause.status == TESSERA_UNKNOWN) continue;
+    if (cause.status != TESSERA_OK) failure = cause;
+    co_return;
   }
-  co_return false;
+  failure = kNoPagesInTime;
 }
 
 Task<Cause> PageHost::update(Bytes key, tessera_update_fn function, void* context) {

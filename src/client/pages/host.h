@@ -25,7 +25,8 @@ class PageHost {
   Task<Reading> read(Bytes key, Time deadline);
   // Both leave the page in the cache.
   Task<> fetch(Bytes name, collection::PageId id, Time deadline, Fetch& result);
-  Task<bool> put(Bytes name, std::shared_ptr<const collection::Page> page);
+  // It sets `failure` if it fails.
+  Task<> put(Bytes name, std::shared_ptr<const collection::Page> page, int64_t expiry_ms, Cause& failure);
   // It goes ahead of users' writes that wait for pages, and waits out any intent.
   Task<Cause> update(Bytes key, tessera_update_fn function, void* context);
   // If the collection is archived, it waits until all that has been written of it is on disk.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client/routing/cluster.h"
+#include "format/page_key.h"
 #include "words/refusal.h"
 
 namespace tessera {
@@ -222,8 +223,8 @@ Task<bool> Merges::merge_tree(Job& job, size_t index, LevelWriter& writer) {
 Task<bool> Merges::write_pages(Job& job, LevelWriter& writer) {
   const auto pages = std::exchange(writer.pages, {});
   if (pages.empty()) co_await sleep_for(host_.env, 1us);
-  bool goes_on = true;
-  for (size_t next = 0; goes_on;) {
+  Cause failure;
+  for (size_t next = 0; failure.status == TESSERA_OK;) {
     if (host_.env.now() >= job.renewed_at + kRenewAfter) {
       job.renewed_at = host_.env.now();
       Step step{.merges = *this, .name = job.name, .job = &job};
@@ -231,11 +232,11 @@ Task<bool> Merges::write_pages(Job& job, LevelWriter& writer) {
     }
     TaskGroup puts(host_.env);
     for (const size_t end = std::min(next + kPagesAtOnce, pages.size()); next < end; ++next)
-      puts.spawn(host_.put(job.name, pages[next]), goes_on);
+      puts.spawn(host_.put(job.name, pages[next], kPageExpiry, failure));
     co_await puts.join();
     if (next == pages.size()) break;
   }
-  co_return goes_on;
+  co_return failure.status == TESSERA_OK;
 }
 
 }  // namespace tessera

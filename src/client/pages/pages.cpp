@@ -14,6 +14,7 @@ using collection::PageId;
 
 constexpr size_t kFetchedAtOnce = 512;
 constexpr size_t kErasedAtOnce = 64;
+constexpr uint32_t kCopiedAtOnce = 96;
 // Requests that have ended early leave their wants behind.
 constexpr size_t kMostWantedKeys = 65'536;
 // Another client's progress shows only in the head.
@@ -92,6 +93,50 @@ void Pages::note_change(Bytes name, Bytes before, Bytes after, bool memory_full)
   if (!dropped.empty()) tasks_.spawn(sweep_soon(std::string(name), std::move(dropped)));
 }
 
+// ---- Copying ----
+
+Cause Pages::judge_copies(collection::LevelCopies& copies) {
+  std::erase_if(copies, [this](const auto& copy) { return !copy.id && host_.may_archive(copy.target); });
+  return std::ranges::all_of(copies, [](const auto& copy) { return copy.id.has_value(); }) ? Cause{}
+                                                                                           : kLacking;
+}
+
+// A level that has been merged away meanwhile is left out. The next run asks for its successor.
+Task<Cause> Pages::make_copies(collection::LevelCopies& copies, Time deadline) {
+  for (collection::LevelCopy& copy : copies) {
+    const Cause cause = copy.id ? Cause{} : co_await copy_level(copy, deadline);
+    if (cause.status != TESSERA_OK && cause.status != kLacksPages) co_return cause;
+  }
+  std::erase_if(copies, [](const auto& copy) { return !copy.id; });
+  co_return Cause{};
+}
+
+Task<Cause> Pages::copy_level(collection::LevelCopy& copy, Time deadline) {
+  const Word id = host_.new_id();
+  Cause cause;
+  for (uint32_t next = 0; next < copy.level.pages && cause.status == TESSERA_OK;) {
+    std::vector<PageId> wanted;
+    for (; next + wanted.size() < copy.level.pages && wanted.size() < kCopiedAtOnce;)
+      wanted.push_back({copy.level.id, static_cast<uint32_t>(next + wanted.size())});
+    const size_t end = next + wanted.size();
+    cause = co_await fetch_all(copy.source, std::move(wanted), deadline);
+    // A put may push the next ones out of the cache, and those are then fetched again.
+    TaskGroup puts(host_.env);
+    for (; next < end && cause.status == TESSERA_OK; ++next) {
+      const auto page = cache().share({copy.level.id, next});
+      if (!page) break;
+      puts.spawn(host_.put(
+          copy.target, std::make_shared<collection::Page>(PageId{id, next}, std::string(page->stored())),
+          TESSERA_MUTANT(copies_are_not_spared) ? kPageExpiry : expiry_of_copied_page(host_.now_ms()),
+          cause));
+    }
+    co_await puts.join();
+  }
+  if (cause.status == TESSERA_OK) copy.id = id;
+  TESSERA_PROBE("level copied");
+  co_return cause;
+}
+
 // ---- Fetching ----
 
 Task<Cause> Pages::fetch_all(std::string name, std::vector<PageId> pages, Time deadline) {
@@ -129,13 +174,13 @@ Task<> Pages::sweep_soon(std::string name, SuspectLevels levels) {
   std::vector<Word> ids;
   for (const SuspectLevel& level : levels) ids.push_back(level.id);
   co_await sleep_for(host_.env, kBeforeSweep);
-  co_await sweep(std::move(name), levels);
+  co_await sweep(std::move(name), levels, true);
   for (const Word id : ids) sweeping_.erase({id.low, id.high});
 }
 
 // A level is claimed before it has a page, and once only. So one that is neither claimed nor named never will
 // be.
-Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
+Task<> Pages::sweep(std::string name, SuspectLevels& levels, bool were_named) {
   Reading found = co_await host_.read(name, host_.usual_deadline());
   std::optional<PagedHead> head = paged_head_in(found);
   if (head && std::ranges::any_of(head->claims, std::bind_front(&Merges::has_lapsed, &merges_))) {
@@ -157,7 +202,7 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
       TaskGroup erasures(host_.env);
       for (const uint32_t number : std::span(level.pages).subspan(left)) {
         cache().drop({level.id, number});
-        erasures.spawn(erase(key_of_page(name, level.id, number)), goes_on);
+        erasures.spawn(erase(key_of_page(name, level.id, number), were_named), goes_on);
       }
       co_await erasures.join();
       if (goes_on) level.pages.resize(left);
@@ -166,13 +211,14 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
   std::erase_if(levels, [](const SuspectLevel& level) { return level.pages.empty(); });
 }
 
-Task<bool> Pages::erase(std::string key) {
-  const auto unless_spared = [](void* /*context*/, tessera_item* page) {
-    return is_spared(page->expires_at_ms, page->earliest_ms) && !TESSERA_MUTANT(sweep_takes_restored_pages)
+Task<bool> Pages::erase(std::string key, bool was_named) {
+  const auto unless_spared = [](void* named, tessera_item* page) {
+    return is_spared(page->expires_at_ms, page->earliest_ms, *static_cast<bool*>(named)) &&
+                   !TESSERA_MUTANT(sweep_takes_restored_pages)
                ? TESSERA_KEEP
                : TESSERA_REMOVE;
   };
-  co_return (co_await host_.update(key, unless_spared, nullptr)).status <= TESSERA_CONFLICT;
+  co_return (co_await host_.update(key, unless_spared, &was_named)).status <= TESSERA_CONFLICT;
 }
 
 }  // namespace tessera

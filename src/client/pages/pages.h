@@ -25,6 +25,9 @@ class Pages {
   Cause judge_run(Bytes name, Bytes head, bool memory_full);
   size_t count_wanted(Bytes name) const;
   Task<Cause> supply(Bytes name, Time deadline);
+  // The same pair for the copies that a transaction's function has asked for.
+  Cause judge_copies(collection::LevelCopies& copies);
+  Task<Cause> make_copies(collection::LevelCopies& copies, Time deadline);
   // A plan would replace one head with another. Either is empty if the key holds no collection.
   void note_change(Bytes name, Bytes before, Bytes after, bool memory_full);
 
@@ -46,7 +49,7 @@ class Pages {
 
   // Deletes the pages of those levels that the head neither names nor claims, and takes those out of the
   // list.
-  Task<> sweep(std::string name, SuspectLevels& levels);
+  Task<> sweep(std::string name, SuspectLevels& levels, bool were_named = false);
   bool is_tidy() const { return !merges_.has_brief_work(); }
 
  private:
@@ -57,7 +60,8 @@ class Pages {
 
   Task<Cause> fetch_all(std::string name, std::vector<collection::PageId> pages, Time deadline);
   Task<> sweep_soon(std::string name, SuspectLevels levels);
-  Task<bool> erase(std::string key);
+  Task<Cause> copy_level(collection::LevelCopy& copy, Time deadline);
+  Task<bool> erase(std::string key, bool was_named);
 
   PageHost host_;
   Merges merges_{host_};

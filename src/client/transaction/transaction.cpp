@@ -7,6 +7,7 @@
 #include "client/pages/pages.h"
 #include "client/request.h"
 #include "client/step_report.h"
+#include "format/page_key.h"
 
 namespace tessera {
 namespace {
@@ -131,11 +132,13 @@ Task<bool> Transaction::clear_the_way(Cause& cause) {
   }
   if (cause.status != kLacksPages) co_return false;
   end_turn();
+  // Others must not wait for it meanwhile.
+  if (!copies_.empty()) standing_.leave();
+  cause = co_await host_.engine.pages().make_copies(copies_, deadline_);
   for (const Step& step : steps_) {
-    cause = co_await host_.engine.pages().supply(step.key(), deadline_);
-    if (cause.status != TESSERA_OK) co_return false;
+    if (cause.status == TESSERA_OK) cause = co_await host_.engine.pages().supply(step.key(), deadline_);
   }
-  if (host_.env.now() >= deadline_) cause = kNoPagesInTime;
+  if (cause.status == TESSERA_OK && host_.env.now() >= deadline_) cause = kNoPagesInTime;
   co_return cause.status == TESSERA_OK;
 }
 
@@ -312,10 +315,15 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
   }
   const Time called = host_.env.now();
   Pages& pages = host_.engine.pages();
-  pages.cache().begin_run();
+  pages.cache().begin_run(nullptr, &copies_);
   verdict_ = function_(request_->update_context, pointers.data(), pointers.size());
   longest_run_ = std::max(longest_run_, host_.env.now() - called);
-  Cause lack;
+  Cause lack = pages.judge_copies(copies_);
+  if (!copies_.empty()) {
+    if (is_brief(*request_)) lack = kNotBrief;
+    if (copies_from_ms_ == 0) copies_from_ms_ = host_.time_ms(host_.env.now());
+    commit_by_ms_ = copies_from_ms_ + kCommitCopiesWithinMs;
+  }
   for (size_t index = 0; index < steps_.size() && !pages.cache().wants().empty(); ++index) {
     const Step& step = steps_[index];
     const Shard* shard = host_.shard_of(step.hash());

@@ -6,6 +6,7 @@
 #include "client/transaction/queue.h"
 #include "client/transaction/resolver.h"
 #include "client/write/plan.h"
+#include "collection/page.h"
 
 namespace tessera {
 
@@ -130,6 +131,8 @@ class Transaction : public Pooled {
   Time deadline_;                        // Of its present phase. See brief.h.
   Steps steps_;
   tessera_transaction_fn function_;
+  collection::LevelCopies copies_;  // They serve all its attempts, and no other transaction.
+  int64_t copies_from_ms_ = 0;
   TransactionQueue::Place place_;
   Standing standing_;  // Its priority is kept over the attempts, so that the oldest transaction wins.
   Hoard hoard_{host_.engine.results(), is_brief(*request_) ? kMostBriefReadBytes : UINT64_MAX,

@@ -63,11 +63,12 @@ void Cell::own_value() {
   }
 }
 
-void Cell::copy_from(const Cell& source, Bytes its_key) {
+void Cell::copy_from(const Cell& source, Bytes its_key, Bytes own_key) {
   if (source.type_ != TESSERA_STRING && !source.value_.starts_with(collection::kWhole)) {
     // Pages bear their collection's name, so two keys cannot share them.
     const auto type = static_cast<tessera_type>(source.type_);
-    assign(collection::Entries(type, source.value_, {collection_context.pages, its_key}).copy(), type);
+    assign(collection::Entries(type, source.value_, {collection_context.pages, its_key}).copy_to(own_key),
+           type);
   } else {
     point_at(source.value_);
     type_ = source.type_;

@@ -35,7 +35,7 @@ class Cell {
   void own_value();
 
   // Takes the type, the value and the expiry of a key that is present.
-  void copy_from(const Cell& source, Bytes its_key);
+  void copy_from(const Cell& source, Bytes its_key, Bytes own_key);
 
   // A time that had surely passed when the store was asked hides the key from later commands. But only the
   // store decides that a value has expired: it knows when the change takes effect, and which clocks to trust.

@@ -14,7 +14,7 @@ void rename(Args args, Cells& cells, Reply& reply) {
   if (!source.present()) throw Refusal("ERR no such key");
   const bool moves = &source != &target && (Replace || !target.present());
   if (moves) {
-    target.copy_from(source, args[0]);
+    target.copy_from(source, args[0], args[1]);
     source.remove();
   }
   Replace ? reply.ok() : reply.integer(moves ? 1 : 0);
@@ -35,7 +35,7 @@ void copy(Args args, Cells& cells, Reply& reply) {
   const Cell& source = cells[args[0]];
   Cell& target = cells[args[1]];
   const bool copies = source.present() && (replaces || !target.present());
-  if (copies) target.copy_from(source, args[0]);
+  if (copies) target.copy_from(source, args[0], args[1]);
   reply.integer(copies ? 1 : 0);
 }
 

@@ -301,6 +301,46 @@ void a_restore_writes_pages_long_before_their_head(Stage& stage) {
   expect_members(restorer.lister, 40);
 }
 
+// The transaction stalls between its copy and its commit, for as long as a keeper needs to meet the pages.
+void a_sweep_meets_the_pages_of_a_rename(Stage& stage) {
+  Trader game(stage, small_pages());
+  fill(stage, game, 0, 40);
+  struct Rename {
+    collection::PageCache& cache;
+    std::string head;
+  };
+  const auto cache = std::make_shared<collection::PageCache>(kMiB);
+  Trader mover(stage, small_pages({.page_cache = cache}));
+  Rename rename{*cache};
+  const auto move = [](void* context, tessera_item* const* items, size_t /*count*/) {
+    auto& [pages, head] = *static_cast<Rename*>(context);
+    // It poses as large, so that it is not made whole.
+    PagedHead large(Bytes(items[0]->value.data, items[0]->value.size));
+    large.levels[0].bytes += kMiB;
+    try {
+      head = collection::Entries(TESSERA_SORTED_SET, large.encode(), {&pages, "board"}).copy_to("moved");
+    } catch (const Refusal&) {
+      return TESSERA_KEEP;
+    }
+    *items[1] = {
+        .value = {head.data(), head.size()}, .action = TESSERA_WRITE, .reserved_type = TESSERA_SORTED_SET};
+    items[0]->action = TESSERA_REMOVE;
+    return TESSERA_WRITE;
+  };
+  const Stage::Pending moved =
+      mover.submit(Steps{step(TESSERA_GET, "board"), step(TESSERA_GET, "moved")},
+                   allow_hidden({.update_context = &rename, .timeout_ms = 60'000, .transaction = move}));
+  stage.until_probe("level copied");
+  mover.machine.pause();
+  stage.world.run_for(17s);
+  mover.machine.resume();
+  expect(stage.finish(moved).status == TESSERA_OK, "the rename succeeds");
+  expect(text_of(ask(game, {"zrange", "0", "-1"}, "moved")).ends_with("m38;m39;"), "it has its pages");
+  game.call(step(TESSERA_DELETE, "moved"));
+  stage.world.run_for(1s);
+  expect(Auditor(stage).lister.scan("moved").empty(), "a delete frees them at once");
+}
+
 // ---- The archive, and a full cluster ----
 
 void the_archive_always_has_a_heads_pages(Stage& stage) {
@@ -381,6 +421,10 @@ std::vector<Story> page_stories() {
        a_restore_writes_pages_long_before_their_head,
        kRoomy,
        {"sweep_takes_restored_pages"}},
+      {"ASweepMeetsThePagesOfARename",
+       a_sweep_meets_the_pages_of_a_rename,
+       kRoomy,
+       {"copies_are_not_spared"}},
       {"TheArchiveAlwaysHasAHeadsPages",
        the_archive_always_has_a_heads_pages,
        two_groups,
