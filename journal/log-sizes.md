@@ -58,6 +58,40 @@ The usual p99 was 8 to 11 ms. In the third new run it was 10 to 18 before the gr
 | A full cluster; no etcd | `Budget::has_room_for_log`, and drafts, as before. |
 | Bindings, encryption, size | They do not see it. |
 
+## Growing with no pause
+
+**Problem.** The fence and the activation were still [the peak's slow second](time-at-the-peak.md). The pause itself is short, but each client meets the new epoch in the middle of a tick. That tick's batches fall apart into rows, 120,000 gets and 35,000 puts in all, and the backlog then drains on cores that have little to spare.
+
+| option | verdict |
+|---|---|
+| Grow after fewer samples | Not built. It would only move the slow second into a benchmark's warm-up. |
+| One commit to the next epoch | Not built. The batches would fall apart all the same. |
+| One commit within the epoch | A trial, and unsafe in two ways. A draft that falls short of its quorum may be stored late, after the next keeper has swept the extents that it names. And a writer could use a view that only one server has, which `recover-etcd` might not find. |
+| **Three commits within the epoch** | Chosen, from level 5 on. The first sets `log_grows_from`, which holds writers back and keeps a later keeper from sweeping before it has committed. The second adds the extents. The third comes when every copy has the second, and 250 ms later, by when busy readers have fetched it. |
+| Touching the new pages first | Not built. Servers in production are prefaulted. Without that, 2 GB of first writes cost 1 ms of p99 where the host had backed the pages before. |
+
+These are single runs of 220 clients on 32 cores, 18 of them the clients', with the trial in place of the three commits. Cells give the p99 of gets in ms.
+
+| | the seconds before | the worst of the growth | gets and puts that left their batches in it |
+|---|---|---|---|
+| A new epoch, prefaulted | 7.8 to 8.5 | 42.5 | 121,000 and 42,000 |
+| The same epoch, prefaulted | 7.5 to 7.9 | 8.7 | 0 and 21,000 |
+| A new epoch, and the machine's first run | 8.1 to 10.1 | 138 | 140,000 and 87,000 |
+| The same epoch, not prefaulted | 7.4 to 8.2 | 8.9 | 0 and 24,000 |
+
+A client makes a new route when the log's size changes, as it already did when a copy's server got another address, so one tick's puts still wait for a chunk.
+
+| it meets | what holds, and where |
+|---|---|
+| The keeper's death, at each step | The next keeper's first act is the third commit. `may_end_in_a_draft` keeps it from sweeping until then. `TheKeeperDiesBeforeALogHasItsExtents` and `TheKeeperDiesBeforeWritersEnterALargerLog` then kill the home. No story stores the second commit's draft late. |
+| A failover, a split, a drain, a backup, a loss | Each takes the view as it is, with the field. The growth runs between the scheduler's steps, and only while the shard serves (`Worker::step`). Seeds grow logs among their faults. |
+| A rehash | It has laid out copies with the old log, so `Rehash::outdated` starts it again, as the new epoch did. `ALogGrowsInARehash` catches `rehash_outlasts_growth`. |
+| A paused client, a slow poller | Its old layout is right for all that it covers. `fetch` takes an address beyond it for trouble, and not for damage. `AReaderWithTheOldLayoutMeetsTheNewPart` catches `larger_log_is_damage`. |
+| Unknown outcomes, ids, order, intents, expiry, deletes, the archive | They go by epochs, slots and chunks, and none of those changes. |
+| Programs of 0.4.0 | Level 4 keeps the fence, and cannot store the field. Two stories run at level 4. |
+| A full cluster; no etcd | `Budget::has_room_for_log`. All three commits may be drafts. |
+| Bindings, encryption, size | They do not see it. |
+
 ## A large first log
 
 `--log-size 512MiB` on servers of 4 GiB gave four homes and 21 messages a tick in place of 13, although logs that grow to that size stay on one. The copies of an empty group were spread once they took a third of a server.

@@ -95,9 +95,10 @@ struct View {
   // It is empty while the index is one table, as in format 3. See parts().
   std::vector<IndexPart> index_parts;
   uint32_t rehashes_of_parts = 0;  // Those of the rehashes that found the index in parts.
-  bool index_churns = false;   // Deletes and inserts have crowded its buckets before, so it is kept emptier.
-  uint32_t log_doublings = 0;  // They change only with the epoch.
-  bool log_shrinks = false;    // Writers keep to its lower half, so that the upper one can go.
+  bool index_churns = false;    // Deletes and inserts have crowded its buckets before, so it is kept emptier.
+  uint32_t log_doublings = 0;   // They fall only with the epoch, and rise within one from level 5 on.
+  bool log_shrinks = false;     // Writers keep to its lower half, so that the upper one can go.
+  uint64_t log_grows_from = 0;  // While it grows within an epoch, writers keep to so many bytes. Otherwise 0.
   // Where a slot starts again if its version is unknown. It rises each time, so that no version repeats.
   SlotVersion restart_version{uint64_t{1} << 47};
   Loss loss;                           // The accepted one that it has yet to finish giving up, if any.
@@ -140,7 +141,9 @@ struct View {
   uint64_t stored_generation() const { return generation.number - drafts; }
   uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }
   uint64_t log_bytes() const { return geometry().log_bytes << log_doublings; }
-  uint64_t writable_log_bytes() const { return log_bytes() / (log_shrinks ? 2 : 1); }
+  uint64_t writable_log_bytes() const {
+    return log_grows_from != 0 ? log_grows_from : log_bytes() / (log_shrinks ? 2 : 1);
+  }
   std::vector<IndexPart> parts() const {
     if (!index_parts.empty()) return index_parts;
     return {{.table_slots = static_cast<uint32_t>(slots()), .epoch = index_epoch}};
@@ -205,6 +208,7 @@ struct View {
     io.tagged(125, read_from);
     bool unused = false;  // Keepers of 0.4.0 set it during a loss.
     io.tagged(132, unused);
+    io.tagged(220, log_grows_from);
   }
 };
 

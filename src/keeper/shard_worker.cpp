@@ -120,6 +120,8 @@ class Worker final : public KeeperHost::Running {
                          });
     if (!co_await owner_.publish() || !serving) co_return env_.now() + kRetry;
     has_served_ = true;
+    if (LogSizer& sizer = scheduler_->log_sizer(); sizer.growth_is_due() && co_await sizer.go_on_growing())
+      co_return env_.now();
     if (scheduler_->streamer().instant_is_due()) {
       co_await pause_for_backup(scheduler_->streamer());
       co_return env_.now();

@@ -106,6 +106,13 @@ bool too_many_lost(Shard& shard, Slot slot) {
   return segment != nullptr && !shard.view().can_decode(*segment);
 }
 
+// A log grows within its epoch. The home shows that revision before any slot points into the new part.
+bool may_be_in_a_larger_log(const Shard& shard, const Route& route, Slot slot) {
+  return in_log(shard.geometry(), slot.address()) && slot.address() >= route.layout.log_bytes() &&
+         (shard.view_is_behind() || shard.view().log_bytes() > route.layout.log_bytes()) &&
+         !TESSERA_MUTANT(larger_log_is_damage);
+}
+
 }  // namespace
 
 RecordFinder::RecordFinder(Shard& shard, const Route& route)
@@ -227,7 +234,8 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt s
       co_return Fetch::kLost;
     }
   }
-  if (result != Search::kWrongBytes) co_return Fetch::kTrouble;
+  if (result != Search::kWrongBytes || may_be_in_a_larger_log(shard, *route, seen.slot))
+    co_return Fetch::kTrouble;
   report_damage(shard, *route, seen.slot);
   job.met_loss = true;
   job.delay = {TESSERA_LOST, "the key's record is damaged, and parity cannot repair it"};

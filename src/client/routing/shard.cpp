@@ -47,7 +47,8 @@ void Shard::adopt(View view) {
   const bool usable = view_.active && !gated && std::ranges::all_of(view_.copies, [&](const Copy& copy) {
                         return view_.is_up(copy.member);
                       });
-  if (!usable || !route_ || route_->epoch != view_.epoch || !route_->servers->suits(view_)) {
+  if (!usable || !route_ || route_->epoch != view_.epoch || !route_->servers->suits(view_) ||
+      route_->layout.log_bytes() != view_.log_bytes()) {
     log_.leave_chunks();
     route_ = usable ? std::make_shared<Route>(view_, cluster_.replica_set_of(view_)) : nullptr;
     read_route_ = route_ || gated ? route_ : route_through_pause();

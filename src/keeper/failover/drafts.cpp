@@ -37,7 +37,7 @@ std::optional<View> draft_after(const View& before, View sent, uint64_t random) 
 }
 
 bool may_end_in_a_draft(const View& view) {
-  return !view.active && !view.copies.empty() && view.origin.term != view.term;
+  return (!view.active || view.log_grows_from != 0) && !view.copies.empty() && view.origin.term != view.term;
 }
 
 Task<std::optional<View>> read_draft(Link& link, const View& view, Origin origin) {

@@ -24,8 +24,10 @@ void check_succession(const View& before, const View& next) {
   }
   if (next.active && before.active) {
     const bool same_copies = std::ranges::equal(before.copies, next.copies, {}, &Copy::salt, &Copy::salt);
-    TESSERA_INVARIANT(8, same_copies && next.log_doublings == before.log_doublings, next.shard, before.epoch,
-                      next.epoch);
+    const bool may_grow = before.log_grows_from != 0 && next.log_grows_from == before.log_grows_from;
+    const bool keeps_log =
+        may_grow ? next.log_doublings >= before.log_doublings : next.log_doublings == before.log_doublings;
+    TESSERA_INVARIANT(8, same_copies && keeps_log, next.shard, before.epoch, next.epoch);
   }
   TESSERA_INVARIANT(9,
                     next.generation.number == before.generation.number + (only_waits(before, next) ? 0 : 1),

@@ -33,6 +33,7 @@ Rehash::Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, Reha
       copies_(owner.view().copies),
       counted_(*segments.counted_copy()),
       next_slot_{plan_.begin, 0} {
+  TESSERA_PROBE("rehash begun");
   owner.slot_watch().start(owner.layout().index().tables(plan_.begin, plan_.end));
 }
 

@@ -42,7 +42,10 @@ class Rehash {
   const RehashPlan& plan() const { return plan_; }
   const CopyLayout& layout() const { return layout_; }  // Once it has ended.
   // The copies have changed since it began.
-  bool outdated() const { return owner_.view().epoch != epoch_; }
+  bool outdated() const {
+    return owner_.view().epoch != epoch_ ||
+           (owner_.layout().log_bytes() != layout_.log_bytes() && !TESSERA_MUTANT(rehash_outlasts_growth));
+  }
   // Steps 1 and 2, a few MiB at a time.
   Task<Progress> step();
   bool ready() const { return stage_ == Stage::kReady; }

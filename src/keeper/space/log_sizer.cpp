@@ -1,14 +1,15 @@
 #include "keeper/space/log_sizer.h"
 
 #include "base/check.h"
+#include "format/archive.h"
 
 namespace tessera {
 namespace {
 
 // Twice as long as folding stops for when a keeper dies.
 constexpr Duration kLogLasts = 3s;
-// A sample is the life of a chunk, which is a second by default. Each change pauses the writers, so a
-// burst or a lull is no reason for one.
+// A sample is the life of a chunk, which is a second by default. Each change has every client fetch a view,
+// and to shrink takes a pause, so a burst or a lull is no reason for one.
 constexpr size_t kSamplesToGrow = 10;
 // It grows to the size that so many of those called for. The least would mean growing again, since a load
 // takes time to rise, and a log that is too small holds it back.
@@ -17,6 +18,9 @@ constexpr int kSamplesToShrink = 600;
 // The data that must fit beside a larger log, for it to grow and to stay. It goes before homes spread.
 constexpr uint64_t kPercentToGrow = 170;
 constexpr uint64_t kPercentToStay = 135;
+// Readers get this part of `open_chunk_ms` to fetch the larger layout, which is five ticks by default. One
+// that has not by then loses a few round trips.
+constexpr int kNewsInAChunksTime = 12;
 constexpr Duration kAfterFailure = 30s;
 
 bool is_upper_half_free(const ChunkTable& table) {
@@ -30,8 +34,10 @@ bool is_upper_half_free(const ChunkTable& table) {
 bool LogSizer::is_settled() const {
   const View& view = owner_.view();
   return view.active && std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty() &&
-         owner_.certain() && owner_.env().now() >= retry_at_;
+         view.log_grows_from == 0 && owner_.certain() && owner_.env().now() >= retry_at_;
 }
+
+bool LogSizer::grows_in_its_epoch() const { return owner_.view().level() >= kCollectionsLevel; }
 
 void LogSizer::observe(const ChunkTable& table, uint64_t taken_in_all, bool paces_writers) {
   if (owner_.geometry().most_log_doublings == 0) return;
@@ -89,9 +95,27 @@ Task<bool> LogSizer::begin_to_shrink() {
   return owner_.commit(std::move(next));
 }
 
+bool LogSizer::growth_is_due() const {
+  if (owner_.view().log_grows_from == 0) return should_grow() && grows_in_its_epoch();
+  return owner_.certain() && owner_.env().now() >= lets_writers_in_at_;
+}
+
+Task<bool> LogSizer::go_on_growing() {
+  View next = owner_.view();
+  if (std::exchange(next.log_grows_from, 0) != 0) co_return co_await owner_.commit(std::move(next));
+  next.log_grows_from = next.log_bytes();
+  if (!co_await owner_.commit(std::move(next))) co_return false;
+  next = owner_.view();
+  if (!co_await grow(next) || !co_await owner_.commit(std::move(next))) co_return false;
+  lets_writers_in_at_ = owner_.env().now() + (owner_.tuning().open_chunk_ms * 1ms / kNewsInAChunksTime);
+  owner_.log(Severity::kInfo, "log grown from " + std::to_string(owner_.view().log_grows_from / kKiB) +
+                                  " to " + std::to_string(owner_.view().log_bytes() / kKiB) + " KiB");
+  co_return true;
+}
+
 bool LogSizer::ready() const {
-  return (owner_.view().log_shrinks ? upper_half_is_free_ : wanted_ > owner_.view().log_doublings) &&
-         is_settled();
+  return owner_.view().log_shrinks ? upper_half_is_free_ && is_settled()
+                                   : should_grow() && !grows_in_its_epoch();
 }
 
 Task<bool> LogSizer::grow(View& next) {

@@ -4,8 +4,13 @@
 // Capacity counts only its first size. The rest is a loan from the blocks, which goes back before they need
 // it.
 //
-// The size changes in a pause, by extents that are added behind the log or taken from there, so no record
-// moves. Before it shrinks, writers are told to leave the upper half, and folding empties that.
+// The size changes by extents that are added behind the log or taken from there, so no record moves. It
+// shrinks in a pause, after writers have been told to leave the upper half and folding has emptied that.
+//
+// It grows with no pause, in three commits. The first holds writers to the present size, and tells a later
+// keeper that a draft may name more extents. The second adds those. The third lets writers in, once every
+// copy has the second and busy readers have fetched it. Clients of level 4 learn a layout only with an epoch,
+// so there it grows behind a fence.
 #pragma once
 
 #include "keeper/log_io.h"
@@ -26,15 +31,23 @@ class LogSizer {
   }
   Task<bool> begin_to_shrink();
 
+  // These two are for a time when no job runs, since the index's offsets change, and every copy has the view.
+  bool growth_is_due() const;
+  Task<bool> go_on_growing();
+
   // Whether it waits for a new epoch, for which reconfigure() calls one of the next two.
   bool ready() const;
-  // Ahead of the fence, because no client of the present view looks at what it adds.
+  // Ahead of any commit, because no client of the present view looks at what it adds.
   Task<bool> grow(View& next);
   // If it cannot, it leaves `next` as it is.
   void shrink(const ChunkTable& sealed, View& next);
 
  private:
   bool is_settled() const;
+  bool should_grow() const {
+    return is_settled() && !owner_.view().log_shrinks && wanted_ > owner_.view().log_doublings;
+  }
+  bool grows_in_its_epoch() const;
   uint32_t doublings_for(uint64_t needed_bytes) const;
   void decide(uint64_t needed_bytes);
   uint32_t doublings_to_grow_to() const;
@@ -45,6 +58,7 @@ class LogSizer {
   std::optional<uint32_t> wanted_;  // Doublings, if not the present ones.
   bool upper_half_is_free_ = false;
   Time retry_at_;
+  Time lets_writers_in_at_;
 
   // Of the sample under way.
   Time began_ = owner_.env().now();

@@ -271,10 +271,25 @@ void write_a_round(Stage& stage, std::span<ClientProcess* const> writers, size_t
   }
 }
 
+bool has_a_larger_log(const Stage& stage) {
+  return stage.view().writable_log_bytes() > stage.view().geometry().log_bytes;
+}
+
+// Returns with the keeper paused, between taking the new extents and the commit that names them.
+void write_until_the_log_has_room(Stage& stage, std::span<ClientProcess* const> writers) {
+  bool has_room = false;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "log grown" && !std::exchange(has_room, true))
+      stage.world.after(0s, [&] { stage.keeper().machine.pause(); });
+  });
+  for (int round = 0; round < 300 && !has_room; ++round, stage.world.run_for(30ms))
+    write_a_round(stage, writers, 400);
+  expect(has_room, "the log grows");
+}
+
 void write_until_the_log_has_grown(Stage& stage, std::span<ClientProcess* const> writers, size_t bytes,
                                    Duration gap) {
-  for (const Duration end = stage.world.now() + 10s; stage.view().log_doublings == 0;
-       stage.world.run_for(gap)) {
+  for (const Duration end = stage.world.now() + 10s; !has_a_larger_log(stage); stage.world.run_for(gap)) {
     expect(stage.world.now() < end, "the log grows");
     write_a_round(stage, writers, bytes);
   }
@@ -295,18 +310,11 @@ void writes_outgrow_the_log(Stage& stage) {
   write_a_round(stage, writers, 400);
 }
 
-// Its record is logged in the old epoch, and published in the new one.
+// Its record is logged under the old layout, and published under the new one.
 void a_log_grows_past_a_slow_writer(Stage& stage) {
   const std::array writers{&stage.client(), &stage.client()};
   ClientProcess& ann = stage.client("sword");
-  bool has_room = false;
-  const ProbeWatch watch([&](std::string_view name) {
-    if (name == "log grown" && !std::exchange(has_room, true))
-      stage.world.after(0s, [&] { stage.keeper().machine.pause(); });
-  });
-  for (int round = 0; round < 300 && !has_room; ++round, stage.world.run_for(30ms))
-    write_a_round(stage, writers, 400);
-  expect(has_room, "the log grows");
+  write_until_the_log_has_room(stage, writers);
   const Stage::Pending slow = stage.start(ann, putting("sword", "slow"));
   stage.until_probe("logged");
   stage.hold(ann, stage.home());
@@ -324,11 +332,83 @@ void a_log_grows_past_a_slow_writer(Stage& stage) {
 
 void a_rising_load_grows_the_log_once(Stage& stage) {
   const std::array writers{&stage.client(), &stage.client()};
+  const Epoch first = stage.view().epoch;
   for (int round = 0; round < 8; ++round, stage.world.run_for(130ms)) write_a_round(stage, writers, 400);
   write_until_the_log_has_grown(stage, writers, 400, 30ms);
-  const Epoch grown = stage.view().epoch;
+  const uint32_t grown = stage.view().log_doublings;
   for (int round = 0; round < 150; ++round, stage.world.run_for(30ms)) write_a_round(stage, writers, 400);
-  expect(stage.view().epoch == grown, "the log has its final size");
+  expect(stage.view().log_doublings == grown, "the log has its final size");
+  expect(stage.view().epoch == first, "no epoch has ended");
+}
+
+// The reader has slept since before the growth, and its lease on the view still holds.
+void a_reader_with_the_old_layout_meets_the_new_part(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  ClientProcess& reader = stage.client();
+  write_until_the_log_has_room(stage, writers);
+  stage.get(reader, "sword");
+  reader.machine.pause();
+  stage.keeper().machine.resume();
+  write_until_the_log_has_grown(stage, writers, 400, 30ms);
+  write_a_round(stage, writers, 400);
+  stage.keeper().machine.pause();
+  constexpr int kKeys = 8;
+  for (int key = 0; key < kKeys; ++key) stage.put(stage.client(), item(key), std::string(400, 'v'));
+  std::vector<Stage::Pending> gets(kKeys);
+  for (int key = 0; key < kKeys; ++key)
+    gets[key] = stage.start(reader, {.op = TESSERA_GET, .key = item(key)});
+  reader.machine.resume();
+  for (const Stage::Pending& get : gets)
+    expect(stage.finish(get).value == std::string(400, 'v'), "the reader finds each value");
+  stage.world.run_for(10ms);
+  const RegionOffset call = Directory(stage.view().geometry()).call(ShardId{0});
+  expect(load<Word>(&stage.home().region()[call]) == Word{}, "it reports no damage");
+  stage.keeper().machine.resume();
+}
+
+template <bool kHasExtents>
+void the_keeper_dies_while_a_log_grows(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  write_until_the_log_has_room(stage, writers);
+  if (kHasExtents) {
+    stage.keeper().machine.resume();
+    stage.await("the view names the extents", [&] { return stage.view().log_doublings > 0; });
+  }
+  expect(stage.view().log_grows_from != 0, "writers are still kept out");
+  stage.replace_keeper();
+  stage.await("the next keeper ends the growth", [&] { return stage.view().log_grows_from == 0; });
+  write_until_the_log_has_grown(stage, writers, 400, 30ms);
+  for (int round = 0; round < 5; ++round) write_a_round(stage, writers, 400);
+  stage.home().kill();
+  stage.until_failover();
+  write_a_round(stage, writers, 400);
+}
+
+// Over these round trips the rehash lasts longer than the log takes to grow.
+void a_log_grows_in_a_rehash(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  stage.edit([](Spec& spec) { spec.tuning.keys = 50'000; });
+  stage.until_probe("rehash copies keys");
+  const Duration usual_latency = std::exchange(stage.network.weather.latency, 5ms);
+  std::vector<Stage::Pending> puts;
+  const auto has_grown = [&] { return stage.view().log_doublings > 0; };
+  do {
+    puts.push_back(stage.start(*writers[0], putting(item(puts.size() % 16), std::string(400, 'v'))));
+  } while (!stage.world.run_until(has_grown, 50ms) && puts.size() < 200);
+  stage.network.weather.latency = usual_latency;
+  expect(has_grown() && stage.view().rehashes == 0, "the log grows first");
+  // It must begin again at once. Going on would end in a wrong layout, or by luck in a failed try.
+  std::string_view next_step;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (next_step.empty() && name.starts_with("rehash ")) next_step = name;
+  });
+  stage.await("the rehash goes on", [&] { return !next_step.empty(); });
+  expect(next_step == "rehash begun", "the rehash starts again");
+  stage.await("the index has grown", [&] { return stage.view().rehashes > 0; });
+  expect(stage.view().copies.front().extents.size() == CopyLayout(stage.view()).extents(),
+         "the copies have both the larger log and the larger index");
+  for (const Stage::Pending& put : puts) stage.finish(put);
+  for (int round = 0; round < 20; ++round, stage.world.run_for(30ms)) write_a_round(stage, writers, 400);
 }
 
 void writers_outgrow_the_log_and_leave(Stage& stage) {
@@ -369,6 +449,9 @@ std::vector<Story> scheduler_stories() {
                                .log_unit_bytes = 256 * kKiB,
                                .extent_bytes = kMiB,
                                .region_bytes = 512 * kMiB};
+  constexpr Stage::Cast kGrowing{.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3};
+  constexpr Stage::Cast kGrowingAt4{
+      .fold_age_ms = 100, .open_chunk_ms = 600, .level = 4, .most_log_doublings = 3};
   constexpr Stage::Cast kSmall{.servers = 4,
                                .fold_age_ms = 100,
                                .open_chunk_ms = 600,
@@ -428,18 +511,27 @@ std::vector<Story> scheduler_stories() {
        {}},
       {"ACrowdWritesLittleOverLongRoundTrips", a_crowd_writes_little_over_long_round_trips, kLarge, {}},
       {"OneFoldTakesManyEmptyChunks", one_fold_takes_many_empty_chunks, kLarge, {}},
-      {"WritesOutgrowTheLog",
-       writes_outgrow_the_log,
-       {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
-       {}},
-      {"ALogGrowsPastASlowWriter",
-       a_log_grows_past_a_slow_writer,
-       {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
-       {}},
-      {"ARisingLoadGrowsTheLogOnce",
-       a_rising_load_grows_the_log_once,
-       {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
-       {}},
+      {"WritesOutgrowTheLog", writes_outgrow_the_log, kGrowing, {}},
+      {"ALogGrowsPastASlowWriter", a_log_grows_past_a_slow_writer, kGrowing, {}},
+      {"WritesOutgrowTheLogAtLevel4", writes_outgrow_the_log, kGrowingAt4, {}},
+      {"ALogGrowsPastASlowWriterAtLevel4", a_log_grows_past_a_slow_writer, kGrowingAt4, {}},
+      {"AReaderWithTheOldLayoutMeetsTheNewPart",
+       a_reader_with_the_old_layout_meets_the_new_part,
+       kGrowing,
+       {"larger_log_is_damage"}},
+      {"TheKeeperDiesBeforeALogHasItsExtents", the_keeper_dies_while_a_log_grows<false>, kGrowing, {}},
+      {"TheKeeperDiesBeforeWritersEnterALargerLog", the_keeper_dies_while_a_log_grows<true>, kGrowing, {}},
+      {"ALogGrowsInARehash",
+       a_log_grows_in_a_rehash,
+       {.fold_age_ms = 100,
+        .open_chunk_ms = 150,
+        .slots = 36'864,
+        .max_segments = 4096,
+        .region_bytes = 24 * kMiB,
+        .view_bytes = 32 * kKiB,
+        .most_log_doublings = 1},
+       {"rehash_outlasts_growth"}},
+      {"ARisingLoadGrowsTheLogOnce", a_rising_load_grows_the_log_once, kGrowing, {}},
       {"WritersOutgrowTheLogAndLeave",
        writers_outgrow_the_log_and_leave,
        {.fold_age_ms = 100, .open_chunk_ms = 150, .most_log_doublings = 1},
