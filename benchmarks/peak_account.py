@@ -64,7 +64,9 @@ def run(folder: Path, options: argparse.Namespace) -> tuple[dict[str, Any], Samp
     job += ["--warmup", options.warmup, "--seconds", options.seconds, *options.bench.split()]
     samples: Samples = []
     with open(folder / "result", "w") as result:
-        bench = subprocess.Popen([*options.wrap.split(), TESSERA, "bench", *config, *map(str, job)], stdout=result)
+        bench = subprocess.Popen(
+            [*options.wrap.split(), TESSERA, "bench", *config, *map(str, job)], stdout=result
+        )
         while bench.poll() is None:
             clients = Path(f"/proc/{bench.pid}/task/{bench.pid}/children").read_text().split()
             samples.append((time.time(), sample(roles | dict.fromkeys(map(int, clients), "clients"))))
@@ -96,8 +98,8 @@ def report(folder: Path, result: dict[str, Any], samples: Samples) -> None:
     print(
         f"{result['ops_per_second'] / 1e6:.2f} million, p99 {result['gets']['p99_us'] / 1000:.1f}",
         f"{result['writes']['p99_us'] / 1000:.1f}, longest {result['max_us'] / 1000:.0f},",
-        f"messages {result['per_op']['messages'] * 972:.1f}, conflicts {result['per_op']['write_conflicts']:.3f},",
-        f"refused {result['busy']}, bad {sum(result[name] for name in ('wrong', 'lost', 'failed', 'unknown'))}",
+        f"messages a tick {result['per_op']['messages'] * OPS_OF_A_CLIENT / 20:.1f},",
+        *(f"{name} {result[name]}" for name in ("busy", "wrong", "lost", "failed", "unknown")),
     )
 
 
