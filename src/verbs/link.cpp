@@ -8,6 +8,9 @@ namespace tessera {
 namespace {
 
 constexpr size_t kDirectReceiveBytes = 32 * kKiB;
+// A message costs little beside so many bytes, so they do not wait a step to share one. See
+// journal/time-at-the-peak.md.
+constexpr size_t kWorthAMessage = 64 * kKiB;
 constexpr size_t kReplyBufferBytes = 255 * kKiB;
 // An owner that is slower than this may not turn its loop again until its next frame.
 constexpr Duration kPromptTurn = 2ms;
@@ -100,7 +103,9 @@ void Link::cas(RegionOffset offset, Word expected, Word desired) {
 
 void Link::flush_after(Duration patience) {
   if (patience > Round::kOneStep) return flush_within(patience);
-  if (patience == Duration::zero() || announced_in_ != sender_.step_ || sender_.due_.empty()) return flush();
+  if (patience == Duration::zero() || announced_in_ != sender_.step_ || sender_.due_.empty() ||
+      out_.size() >= kWorthAMessage)
+    return flush();
   if (!is_linked()) sender_.due_next_.push_back(*this);
 }
 

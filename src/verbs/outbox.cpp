@@ -16,12 +16,13 @@ constexpr size_t kKeptBytes = 512 * kKiB;
 void Outbox::copy_or_borrow(Bytes bytes, const Buffer& owner) {
   if (bytes.size() < kBorrowBytes) return copy(bytes);
   prefetch_beyond(&borrowed_.emplace_back(copied_.size(), bytes, owner));
+  borrowed_bytes_ += bytes.size();
 }
 
 void Outbox::clear() {
   copied_.clear(kKeptBytes);
   borrowed_.clear();
-  sent_ = next_borrowed_ = 0;
+  sent_ = next_borrowed_ = borrowed_bytes_ = 0;
 }
 
 Transfer Outbox::send_some(Stream& stream, bool& blocked) {

@@ -14,6 +14,8 @@ inline void prefetch_beyond(const void* end) { __builtin_prefetch(static_cast<co
 class Outbox {
  public:
   bool empty() const { return copied_.size() == 0; }
+  // With any that have been sent since it was last empty.
+  size_t size() const { return copied_.size() + borrowed_bytes_; }
 
   // Copied bytes keep their positions until all have been sent.
   size_t position() const { return copied_.size(); }
@@ -42,6 +44,7 @@ class Outbox {
   size_t sent_ = 0;
   PooledVector<Borrowed> borrowed_;
   size_t next_borrowed_ = 0;
+  size_t borrowed_bytes_ = 0;
 };
 
 }  // namespace tessera
