@@ -8,8 +8,10 @@ namespace tessera {
 namespace {
 
 // A put that claims the slot spoils the holder's publish. But a holder may be paused or dead. These looks
-// take about 25 ms, or longer if the batch is slow itself. See journal/batches.md.
-constexpr uint32_t kMostLooks = 6;
+// take about 25 ms. Among starved clients they ride on other messages, and are over long before a holder has
+// had its turn. So a put also waits for so many times what its first round took. See journal/batches.md.
+constexpr uint32_t kLeastLooks = 6;
+constexpr int kFirstRoundsToWait = 32;
 constexpr Duration kLongestBetweenLooks = 25ms;
 
 }  // namespace
@@ -17,6 +19,7 @@ constexpr Duration kLongestBetweenLooks = 25ms;
 // A holder publishes two rounds after it took the latch, so the first look usually shows its put.
 void WaitingPuts::wait(bool beside_records) {
   TESSERA_PROBE("put waited in its batch");
+  waits_until_ = begin().time + (kFirstRoundsToWait * (cluster().env().now() - begin().time));
   if (!beside_records) shard().start_confirming(shared_route(), begin(), Trust::kExact);
   look(beside_records ? kOneStep : Contention::kRide);
 }
@@ -44,7 +47,10 @@ void WaitingPuts::after_look() {
 
 void WaitingPuts::judge() {
   const bool is_usual = shared_route() == shard().route(begin(), Use::kWrite) && !shard().full();
-  const int64_t now_ms = cluster().peers().sender().clock().unix_ms(cluster().env().now());
+  const Time now = cluster().env().now();
+  const int64_t now_ms = cluster().peers().sender().clock().unix_ms(now);
+  const bool is_patient =
+      looks_ < kLeastLooks || (now < waits_until_ && !TESSERA_MUTANT(waiter_only_counts_looks));
   for_each_put([&](const Put& put) {
     if (is_usual && put->is_overwritten(party())) {
       TESSERA_PROBE("waiting put overwritten");
@@ -52,7 +58,7 @@ void WaitingPuts::judge() {
       engine().retire(*put);
       return false;
     }
-    if (is_usual && looks_ < kMostLooks && put->has_rival(party(), slots_, now_ms)) return true;
+    if (is_usual && is_patient && put->has_rival(party(), slots_, now_ms)) return true;
     TESSERA_PROBE("put gave up waiting");
     hand_over(*put).take_over_wait(put->first_sight());
     return false;

@@ -22,6 +22,7 @@ class WaitingPuts final : public PutRow {
   void retry() override;
 
   uint32_t looks_ = 0;
+  Time waits_until_;
 };
 
 }  // namespace tessera

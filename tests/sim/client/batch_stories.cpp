@@ -231,6 +231,24 @@ void a_put_waits_for_its_rival(Stage& stage) {
   stage.expect_value("sword", "ann");
 }
 
+// Bo's rounds are slow, and his looks ride on those of his gets.
+void a_busy_waiter_outlasts_a_stalled_rival(Stage& stage) {
+  stock(stage, "sword");
+  ClientProcess& ann = stage.client("ann");
+  ClientProcess& bo = stage.client("bo");
+  const auto rival = stall_with_the_latch(stage, ann);
+  const auto waiter = stage.start(bo, putting("sword", "bo"));
+  stage.hold(bo, stage.home());
+  stage.world.run_for(5ms);
+  stage.release(bo, stage.home());
+  stage.until_probe("put waited in its batch");
+  for (const Duration end = stage.world.now() + 60ms; stage.world.now() < end; stage.world.run_for(2ms))
+    stage.start(bo, {.key = "bo"});
+  stage.release(ann, stage.home());
+  expect(stage.finish(rival).version.number != 0 && stage.finish(waiter).version.number == 0,
+         "the waiter spoils no publish");
+}
+
 void a_waiters_rival_never_publishes(Stage& stage) {
   stock(stage, "sword");
   ClientProcess& ann = stage.client("ann");
@@ -333,6 +351,10 @@ std::vector<Story> batch_stories() {
        kCast,
        {"batch_overtakes_unknown"}},
       {"APutWaitsForItsRival", a_put_waits_for_its_rival, kCast},
+      {"ABusyWaiterOutlastsAStalledRival",
+       a_busy_waiter_outlasts_a_stalled_rival,
+       kCast,
+       {"waiter_only_counts_looks"}},
       {"AWaitersRivalNeverPublishes", a_waiters_rival_never_publishes, kCast, {"ow_by_the_first_sight"}},
       {"AWaiterWatchesAnothersSlot", a_waiter_watches_anothers_slot, kOneBucket, {"waiter_takes_any_key"}},
       {"AWaiterWatchesAReplacedHome",
