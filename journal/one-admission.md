@@ -118,6 +118,15 @@ So that story's tail was what gathered before the first limit, which was 3,500 r
 | And weighted writes | 378; 336 | 14.2; 14.3 | 392; 57 |
 | And a quarter after a stall, with three settings of the shrinking | 334; 309; 357 | 14.6; 14.5; 13.7 | 6; 1; 0 |
 
+## Loaders
+
+On 40 separate servers, 200 loaders stored only 1.1 million keys a second while the machines were 70% idle. Their round trips were long, so their limits sank to the spare, and a key took 0.16 messages.
+With twenty times the wanted time, 1.8 s for a write, the same load ran at 5.3 million with 0.013 messages, and nothing failed.
+
+A short wait is worth nothing to a loader, and the client cannot tell one by its requests. So the wanted time now grows by a twentieth of what the client's timeout exceeds 10 s by, up to 2 s. That trial grew it in proportion, which needed a timeout of 200 s, and `tessera fill`
+would then have given up before it could name a cause. It now has 50 s. A restore keeps its 10 s, and gets a second more. The load of `tessera bench` has at most 512 in flight for each client, and was left alone.
+`APatientClientKeepsItsLargeBatches` is the test. The rule in this form has not run on separate machines.
+
 ## Where it meets other features
 
 It only refuses, before a request has any effect, and it stores nothing. `Store::submit` asks `RequestBudget::refusal` before it copies or starts anything.

@@ -189,7 +189,8 @@ void add_fill(CLI::App& app) {
   command.add_flag("--json", state->json, "Print each line as a JSON object");
   on_run(command, state, [](const Fill& chosen) {
     check_names(chosen.job);
-    fill(chosen.job, chosen.from, tessera_driver({}),
+    // With so long a timeout, a client keeps its large batches on slow links.
+    fill(chosen.job, chosen.from, tessera_driver({.timeout = std::chrono::seconds(50)}),
          [&](const Json& figures) { print_figures("fill", figures, chosen.json); });
   });
 }

@@ -405,6 +405,26 @@ void a_first_batch_is_accepted_whole(Stage& stage) {
   stage.home().machine.link_bytes_per_ms = 0;
 }
 
+void a_patient_client_keeps_its_large_batches(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  const auto count_refused = [&](const ClientSettings& settings) {
+    ClientProcess& client = stage.open_client(settings);
+    stage.home().machine.link_bytes_per_ms = 1000;
+    size_t refused = 0;
+    for (int batch = 0; batch < 4; ++batch) {
+      const auto gets = start_gets(stage, client, 2000);
+      refused += client.told_to_wait();
+      expect_absent(stage, gets);
+    }
+    stage.home().machine.link_bytes_per_ms = 0;
+    return refused;
+  };
+  expect(count_refused({}) > 0, "such batches are too slow for a game");
+  expect(count_refused({.timeout = 50s}) == 0, "they are not for a loader");
+  expect(count_refused({.restores = true}) == 0, "nor for a restore");
+}
+
 void a_paused_shard_leaves_room_for_the_others(Stage& stage) {
   stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
   stage.world.run_for(1s);
@@ -594,6 +614,7 @@ std::vector<Story> overload_stories() {
        {},
        {"urgent_get_waits"}},
       {"AFirstBatchIsAcceptedWhole", a_first_batch_is_accepted_whole, {}, {}},
+      {"APatientClientKeepsItsLargeBatches", a_patient_client_keeps_its_large_batches, {}, {}},
       {"APausedShardLeavesRoomForTheOthers",
        a_paused_shard_leaves_room_for_the_others,
        {.servers = 10, .groups = 2, .shards = 2},
