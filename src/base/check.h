@@ -29,8 +29,6 @@ inline Hooks hooks;
 // True when the simulator has taken the named safety rule out, to show that a test then fails.
 #define TESSERA_MUTANT(name) (::tessera::hooks.mutant == std::string_view(#name))
 #else
-namespace tessera { unsigned long* x_probe(const char* name); long x_env(const char* name, long usual); }
-#define XV(name, usual) ([] { static const long x_v = ::tessera::x_env("X_" #name, usual); return x_v; }())
-#define TESSERA_PROBE(name) ([] { static unsigned long* const x_c = ::tessera::x_probe(name); ++*x_c; }())
+#define TESSERA_PROBE(name) void()
 #define TESSERA_MUTANT(name) (false)
 #endif

@@ -31,7 +31,7 @@ std::string birth_of(pid_t pid) {
 
 // The child's side of a launch. It tells `parent` why, if it cannot run the program.
 [[noreturn]] void run_when_told(char* const* argv, const char* folder, int output, int parent) {
-  if (getenv("X_SESSION")) setpgid(0, 0); else setsid();
+  setsid();
   for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);
   sigset_t none;
   sigemptyset(&none);

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <array>
-#include "base/check.h"
 
 namespace tessera::memd {
 namespace {
@@ -46,7 +45,7 @@ void ask_for_short_slices() {
   if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
       attributes.policy != SCHED_OTHER)
     return;
-  attributes.slice_ns = XV(SLICE, 100) * 1000; if (XV(BATCH,0)) attributes.policy = SCHED_BATCH;
+  attributes.slice_ns = kSlice.count();
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
@@ -88,20 +87,20 @@ void Crew::work(const Serve& serve) {
   Time busy_since = now;
   while (!stopping_) {
     // Only a thread that finds another on watch rests, so the queue is never left alone.
-    if (const long others = watching_++; others > 0 && (others >= XV(WATCH, 99) || now > crowded_until_.load(std::memory_order_relaxed))) rest(me);
+    if (watching_++ > 0 && now > crowded_until_.load(std::memory_order_relaxed)) rest(me);
     const Time idle_since = now;
     int count = 0;
     do {
       const bool spins = now - idle_since < spin_;
-      count = ::epoll_wait(epoll_.get(), events.data(), XV(EVENTS, 4), spins ? 0 : -1);
+      count = ::epoll_wait(epoll_.get(), events.data(), events.size(), spins ? 0 : -1);
       now = Clock::now();
     } while (count <= 0);
     --watching_;
     if (now - idle_since > kSleep) busy_since = now;
 
     for (int i = 0; i < count && !stopping_; ++i) {
-      if (now - busy_since > XV(PATIENCE, 1000) * 1us) {
-        crowded_until_.store(now + XV(LINGER, 1000) * 1us, std::memory_order_relaxed);
+      if (now - busy_since > kPatience) {
+        crowded_until_.store(now + kLinger, std::memory_order_relaxed);
         if (watching_ == 0) call_for_help();
       }
       serve(events[i].data.fd, events[i].events);

@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include "base/check.h"
 #include "memd/memory.h"
 #include "memserver/session.h"
 #include "net/socket.h"
@@ -44,7 +43,7 @@ struct SocketHost::Connection {
     const std::optional<Time> waited_since = std::exchange(unfinished_at, std::nullopt);
     if (outcome != Outcome::kRequeue && next != Session::Next::kRoom) return outcome;
     Time now = Clock::now();
-    const Time end = now + std::min((now - waited_since.value_or(now)) / kWaitForEachShare, Duration(XV(SHARE, 4000) * 1us));
+    const Time end = now + std::min((now - waited_since.value_or(now)) / kWaitForEachShare, kLongestShare);
     for (; outcome == Outcome::kRequeue && now < end; now = Clock::now()) outcome = turn(workspace, events);
     if (outcome == Outcome::kRequeue || next == Session::Next::kRoom) unfinished_at = now;
     return outcome;
@@ -134,7 +133,7 @@ std::unique_ptr<Crew> SocketHost::start_crew(const char* name, uint32_t threads,
   std::vector<Crew::Serve> functions;
   functions.reserve(threads);
   for (uint32_t i = 0; i < threads; ++i) {
-    functions.emplace_back([this, &workspace = server_.add_workspace(XV(TURN, 256) * 1024)](
+    functions.emplace_back([this, &workspace = server_.add_workspace(settings.turn_bytes)](
                                int fd, uint32_t events) { on_event(workspace, fd, events); });
   }
   return std::make_unique<Crew>(name, std::move(functions), settings.spin);

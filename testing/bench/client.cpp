@@ -3,9 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <sched.h>
-#include <unistd.h>
-#include <sys/syscall.h>
 #include <vector>
 
 #include "bench/generator.h"
@@ -291,19 +288,6 @@ class Worker {
 
 }  // namespace
 
-void run_client(Stage& stage, uint32_t index) {
-  if (getenv("X_OWN")) setsid();
-  if (const char* w = getenv("X_PIN")) {
-    cpu_set_t set; sched_getaffinity(0, sizeof set, &set);
-    std::vector<int> all; for (int i = 0; i < 64; ++i) if (CPU_ISSET(i, &set)) all.push_back(i);
-    CPU_ZERO(&set);
-    for (int i = 0; i < atoi(w); ++i) CPU_SET(all[(index + i) % all.size()], &set);
-    sched_setaffinity(0, sizeof set, &set);
-  }
-  if (const char* w = getenv("X_CSLICE")) {
-    struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice = 0; uint32_t priority = 0; uint64_t slice, a = 0, b = 0; } at{.slice = atol(w) * 1000UL};
-    syscall(SYS_sched_setattr, 0, &at, 0);
-  }
-  Worker(stage, index).live(); }
+void run_client(Stage& stage, uint32_t index) { Worker(stage, index).live(); }
 
 }  // namespace tessera::bench

@@ -98,7 +98,7 @@ void PutBatch::after_slots() {
     return false;
   });
   slots_.release();
-  if (!puts_.empty() && !XV(EARLY, 0)) link_->announce_message();
+  if (!puts_.empty()) link_->announce_message();
   end_step();
   if (!waiting.empty())
     engine()
