@@ -13,6 +13,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [What the fixes of 0.2.0, 0.3.0 and 0.3.1 cost](cost-of-the-fixes.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes-of-0.5.md)
 - [Figures after batches](figures-after-batches.md)
+- [Where the time goes at the peak](time-at-the-peak.md)
 - [What limits the peak, the servers and a failover's backlog](peak-on-shared-cores.md)
 - [The switches that are off by default](switches.md)
 - [Figures of the builds before 0.5.0](figures-before-0.5.md)
