@@ -54,6 +54,25 @@ A server's ways to prefetch were drawn at random for each turn of the main job, 
 
 That is about 15 µs of a tick.
 
+## A profile for the compiler
+
+The library's time is spread over some 1,500 cache lines of code, which are cold at each tick. [An earlier trial](main-job-cpu.md) dropped a profile because it goes stale. Nothing else that is left gains as much, so it was tried again.
+All these builds have link-time optimisation, and figures are the clients' against one with no profile.
+
+| profile | main job | ticks of 972 | verdict |
+|---|---|---|---|
+| Used only when linking, so for layout and not for inlining | -41, +1, -52, -38 | | Dropped. |
+| Of ticks and lone requests, with the targets of indirect calls, and cold code split off | -63, -46, -50, and later -49, -51, -53 | -25, -28, -22, -30 | Dropped. It takes every other call for rare. |
+| **Of `benchmarks/train.sh`, which has every size, transactions and encryption too** | -34, -37, -35, of about 590 | -11, -17, of about 380 | Kept. |
+| That, with cold code split off | -11, +8, -2, against the row above | | Dropped. |
+
+So it gains 6% of a client's time on the main job, which is about 3% of the whole, and 3 to 4% at ticks of 972. Lone requests cost their clients 5 and 8% less. A trade cost 14.3 and 21.8 µs against 17.2 and 24.4, in single runs one after the other.
+The last two builds of the table were of a somewhat later commit than the others.
+
+A stale profile costs only its gain, function by function, and the compiler is told not to warn of it. Keepers and servers share some of the library's folders, which are so compiled for a client's use. **What that does to their time was not measured.**
+
+The counters cannot be written as a client exits, since the benchmark's clients do not run their exit handlers. So they lie in a mapped file, which leaves out the targets of indirect calls.
+
 ## What was looked at and left
 
 - **Encryption** took 155 µs in the cipher and about 35 in copies, beside a plain tick of 1,276. The cipher alone is over the target of 10%. Sealing in place would save part of the copies, and opening in place would need one.
@@ -69,4 +88,4 @@ That is about 15 µs of a tick.
 
 ## Where it meets the rest
 
-Nothing here changes a verb, an answer or the order of two steps. A prefetch is never read. A server still moves each word by one atomic access, which `Threads.TearNoWord` and its neighbours check.
+The tests of `tests/library` pass on the library that is compiled by the profile. Nothing else here changes a verb, an answer or the order of two steps. A prefetch is never read. A server still moves each word by one atomic access, which `Threads.TearNoWord` and its neighbours check.
