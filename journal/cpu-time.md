@@ -46,13 +46,21 @@ A server's ways to prefetch were drawn at random for each turn of the main job, 
 | way | turns under 100 KB | longer turns |
 |---|---|---|
 | As before: a first line of every verb, and then up to 2 KiB of a verb at once | 54.8, 56.7 | 46.6, 46.1 |
-| **Line for line, 64 ahead, into the second level** | 53.1, 50.3 | 44.0, 38.0 |
+| Line for line, 64 ahead, into the second level | 53.1, 50.3 | 44.0, 38.0 |
 | The same into the first level | 54.8, 54.1 | 43.5, 40.2 |
-| Into the second, after a first line of every verb | 53.6, 52.8 | 44.5, 38.6 |
+| **Into the second, after a first line of every verb** | 53.6, 52.8 | 44.5, 38.6 |
 | Into the second, 32 ahead | 52.5, 51.1 | 42.3, 40.8 |
 | Into the second, 160 ahead | 52.6, 52.4 | 40.6, 39.2 |
 
-That is about 15 µs of a tick.
+The second row was chosen first. A small program then copied scattered bytes of 2 GiB in each way, six times on a quiet AMD EPYC of family 25. Cells are ns for 64 bytes.
+
+| way | 30 reads of 1,264 bytes | a read of 256 KiB | a write of 256 KiB |
+|---|---|---|---|
+| As before | 8.4 to 9.0 | 3.7 to 4.6 | 4.2 to 4.7 |
+| Line for line, into the second level | 9.0 to 10.4 | 3.8 to 4.2 | |
+| **That, after a first line of every verb** | 7.3 to 7.8 | 3.9 to 4.3 | 4.1 to 4.5 |
+
+So that processor needs the first lines, and they came back. Scattered reads gain 14% there, and long ones lose up to a tenth. By arithmetic a tick gains about 5 µs there and 10 on the Xeon, which is under 1%. Whole servers were not timed on the EPYC.
 
 ## A profile for the compiler
 
@@ -84,6 +92,7 @@ The counters cannot be written as a client exits, since the benchmark's clients 
 ## Wrong guesses
 
 - That a server's prefetches were badly timed. Alone, the new way moved long runs a third faster, and in a busy server an eighth.
+- That the first line of every verb could go, since the Xeon did not miss it.
 - That a deed could be stored without a swap. It has six bytes, and not eight.
 
 ## Where it meets the rest

@@ -17,6 +17,11 @@ class Lookahead {
   Lookahead() = default;
   // `verbs` follow the run, which may be empty.
   Lookahead(const Region& region, Run run, Bytes verbs) : region_(&region), verbs_(verbs) {
+    // One line of each brings in its page's entry too, and leaves the caches room for the verbs in hand.
+    wire::VerbHeader header;
+    for (int i = 0; i < kFirstLines && take(verbs, header); ++i) {
+      if (header.offset < region.size()) region.prefetch(header.offset);
+    }
     aim_at(run.offset, run.left);
     for (int i = 0; i < kLeadLines && (steps_ > 0 || !verbs_.empty()); ++i) step();
   }
@@ -31,6 +36,7 @@ class Lookahead {
   }
 
  private:
+  static constexpr int kFirstLines = 512;
   static constexpr int kLeadLines = 64;
 
   void aim_at(uint64_t offset, uint64_t length) {
@@ -41,13 +47,17 @@ class Lookahead {
   }
 
   void aim_at_next() {
-    if (verbs_.size() < sizeof(wire::VerbHeader)) return;
-    const auto header = load<wire::VerbHeader>(verbs_.data());
+    if (wire::VerbHeader header; take(verbs_, header)) aim_at(header.offset, header.length);
+  }
+
+  static bool take(Bytes& verbs, wire::VerbHeader& header) {
+    if (verbs.size() < sizeof header) return false;
+    header = load<wire::VerbHeader>(verbs.data());
     size_t body_bytes = 0;
     if (header.verb == wire::Verb::kWrite) body_bytes = header.length;
     if (header.verb == wire::Verb::kCas) body_bytes = 2 * kWordBytes;
-    verbs_.remove_prefix(std::min(verbs_.size(), sizeof header + body_bytes));
-    aim_at(header.offset, header.length);
+    verbs.remove_prefix(std::min(verbs.size(), sizeof header + body_bytes));
+    return true;
   }
 
   const Region* region_ = nullptr;
