@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "format/frame_list.h"
+#include "format/hollow_chunk.h"
 
 namespace tessera {
 namespace {
@@ -14,6 +15,7 @@ constexpr uint64_t kMostLaterConnections = uint64_t{1} << 32;
 bool is_sound(ShardOwner& owner, const Copy& copy, uint32_t unit, ChunkEntry entry) {
   if (!entry.intact() || TESSERA_MUTANT(any_checked_entry)) return entry.intact();
   if (entry.unknown()) return entry.word() == ChunkEntry::of_unknown().word();
+  if (copy.complete && is_hollow(entry.word()) && !TESSERA_MUTANT(complete_copy_may_be_hollow)) return false;
   const uint32_t log_units = owner.layout().log_units();
   if (unit + entry.units() > log_units) return false;
   if (entry.open()) return entry.connection() < owner.link(copy).welcome().connection + kMostLaterConnections;
@@ -41,6 +43,9 @@ Task<bool> borrow_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, Chun
     if (!theirs) continue;
     entry = theirs->free() ? *theirs : theirs->closed(std::nullopt);
     if (entry.free()) continue;
+    if (!copy.complete && owner.view().level() >= kHollowLevel && !theirs->open() && entry.units() > 0 &&
+        !TESSERA_MUTANT(borrowed_entry_has_bytes))
+      entry = as_perhaps_hollow(entry);
     Round round;
     if (theirs->open()) round.cut(owner.link(other), theirs->connection());
     co_return co_await round;

@@ -29,13 +29,23 @@ Task<std::optional<bool>> fill_some_hollow_chunks(ShardOwner& owner, Copy source
     co_return std::nullopt;
 
   const uint64_t unit_bytes = owner.geometry().log_unit_bytes;
+  const bool source_is_the_home = source.salt == owner.home().salt;
   const uint64_t most =
-      std::min(owner.view().active ? kStepBytes : kStepBytesInAPause, owner.geometry().log_bytes / 4);
+      std::min(source_is_the_home ? kStepBytes : kStepBytesInAPause, owner.geometry().log_bytes / 4);
   ChunkTable filled = stored;
   std::vector<uint32_t> heads;
   std::vector<uint64_t> lengths;
   for (uint64_t unit = 0, bytes = 0; unit < stored.size() && bytes < most; ++unit) {
     if (!is_hollow(filled[unit])) continue;
+    if (is_perhaps_hollow(stored[unit]) && !source_is_the_home &&
+        !TESSERA_MUTANT(doubt_is_filled_from_retired)) {
+      // Its own bytes count, and show as damage if there are none.
+      const ChunkEntry own(stored[unit]);
+      std::fill_n(&filled[unit], units_held(stored, unit),
+                  ChunkEntry::opened(own.nonce(), 0, 0).closed({}).word());
+      filled[unit] = ChunkEntry::opened(own.nonce(), own.units(), 0).with_fill().closed({}).word();
+      continue;
+    }
     const ChunkEntry entry(table[unit]);
     // A chunk that has lost units on either copy has been folded, or was never used.
     const bool is_there = !entry.open() && entry.nonce() == ChunkEntry(stored[unit]).nonce();

@@ -3,7 +3,8 @@
 
 Three keepers have equal links of 100 Mbit/s, with queues of 200 ms. The home dies with 75 MB in its log. In
 the control there is one keeper. With `--stall` the links carry a tenth of that for the first 0.5 s.
-`--pause` is for pause-restarts-a-long-failover.
+`--pause` is for pause-restarts-a-long-failover. The log stays behind unless `--with-keeper` kills the shard's
+keeper too, whose successor must copy all of it.
 """
 
 import signal
@@ -48,6 +49,8 @@ with cluster:
     home = cluster.node_at(cluster.home())
     if "--stall" in sys.argv:
         limit_links("10mbit")
+    if "--with-keeper" in sys.argv:
+        cluster.kill(cluster.status()["shards"][0]["keeper"].partition("#")[0])
     cluster.kill(home)
     start = time.monotonic()
     if "--stall" in sys.argv:

@@ -312,6 +312,64 @@ void a_damaged_chunk_is_folded_while_it_is_hollow(Stage& stage) {
   stage.ledger.history.clear();
 }
 
+Stretch first_entry_of_the_sword(Stage& stage, size_t copy) {
+  const ChunkTable table = entries_of(stage, 0);
+  uint64_t unit =
+      (sharp_record(stage, 0).offset - log_of(stage, 0).offset) / stage.view().geometry().log_unit_bytes;
+  while (ChunkEntry(table[unit]).units() == 0) --unit;
+  return table_of(stage, copy).part(unit * kWordBytes, kWordBytes);
+}
+
+// Beyond what its check can correct.
+void ruin_entry(Stage& stage, Stretch entry) {
+  const Word mask = stage.view().copies.at(entry.copy).mask();
+  do {
+    wipe(stage, entry);
+  } while (ChunkEntry(load<Word>(read(stage, entry).data()) ^ mask).corrected());
+}
+
+void a_hollow_entry_is_damaged(Stage& stage) {
+  stage.must_reach("chunk entry taken from another copy");
+  log_a_sharp_sword(stage);
+  stage.standby().kill();
+  fail_over_and_stop(stage);
+  ruin_entry(stage, first_entry_of_the_sword(stage, 1));
+  stage.keeper().machine.resume();
+  stage.await_whole();
+  audit_copies(stage);
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("sword", kSharp);
+}
+
+void doubt_the_sword(Stage& stage) {
+  const Stretch entry = first_entry_of_the_sword(stage, 1);
+  const ChunkEntry doubted = as_perhaps_hollow(ChunkEntry(entries_of(stage, 0)[entry.offset / kWordBytes]));
+  overwrite(stage, entry, bytes_of(doubted.word() ^ stage.view().copies.at(1).mask()));
+}
+
+// The failover has copied the chunk, since the paused home lacks the record.
+void a_repaired_entry_meets_a_revival(Stage& stage) {
+  log_without_publishing(stage);
+  ServerProcess& paused = stage.home();
+  paused.machine.pause();
+  fail_over_and_stop(stage);
+  stage.expect_value("sword", kSharp);
+  doubt_the_sword(stage);
+  crash_the_home_and_wake(stage, paused);
+  stage.expect_value("sword", kSharp);
+}
+
+// A poll that began before the standby was complete has repaired it.
+void a_repaired_entry_outlasts_the_filling(Stage& stage) {
+  log_a_sharp_sword(stage);
+  doubt_the_sword(stage);
+  stage.world.run_for(1s);
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("sword", kSharp);
+}
+
 void a_frame_lies_beyond_the_heirs_fill(Stage& stage) {
   ClientProcess& smith = stage.client("shield");
   const std::string fills = read(stage, fills_of(stage, 1));
@@ -450,6 +508,15 @@ std::vector<Story> hollow_stories() {
        a_damaged_chunk_is_folded_while_it_is_hollow,
        {.fold_age_ms = 300},
        {"hollow_chunk_is_sound"}},
+      {"AHollowEntryIsDamaged", a_hollow_entry_is_damaged, kUnfolded, {"borrowed_entry_has_bytes"}},
+      {"ARepairedEntryMeetsARevival",
+       a_repaired_entry_meets_a_revival,
+       kUnfolded,
+       {"doubt_is_filled_from_retired"}},
+      {"ARepairedEntryOutlastsTheFilling",
+       a_repaired_entry_outlasts_the_filling,
+       kUnfolded,
+       {"complete_copy_may_be_hollow"}},
       {"AFrameLiesBeyondTheHeirsFill", a_frame_lies_beyond_the_heirs_fill, kUnfolded, {"fill_is_the_end"}},
       {"TheHomeFollowsAStandby",
        the_home_follows_a_standby,
