@@ -112,6 +112,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Where a failover's wait went](failover-waits.md)
 - [Where the wait goes when a server fails at the peak](short-failovers.md)
 - [What a failover's pause is made of](pause-of-a-failover.md)
+- [A failover leaves the log behind](the-log-stays-behind.md)
 - [Gets go on through a planned pause](gets-in-a-pause.md)
 - [What an heir is spared](heirs.md)
 - [After a crash on busy links](after-a-crash-on-busy-links.md)
