@@ -96,10 +96,12 @@ These are the changes. The simulator's figures are means of nine seeds of `Every
 | The spare shrinks in long laps, to a quarter at most | 6,728 | 396, 900, 1,215 | 969 | 1,457, 2,168, 2,733 |
 | The spare moves to the writes, until they lose the same share as the gets | 6,559 | 373, 903, 1,220 | 1,110 | 1,326, 2,099, 2,626 |
 | Behind a standing queue, the first limit does not wait for a lap to end | 6,520 | 339, 679, 1,019 | 1,147 | 1,108, 1,877, 2,389 |
-| **A queue at many homes counts from 50 ms, and not 100** | 6,430 | 315, 496, 744 | 1,069 | 801, 1,466, 2,043 |
+| A queue at many homes counts from 50 ms, and not 100 | 6,430 | 315, 496, 744 | 1,069 | 801, 1,466, 2,043 |
 | The spare shrinks from laps half as long, which was not kept | 6,026 | 266, 428, 687 | 1,069 | 697, 1,370, 1,794 |
 
 So that story's tail was what gathered before the first limit, which was 3,500 requests where 1,300 are held later. Part of the fall in gets done is that backlog, which no longer ends in the timed part.
+With 50 ms, three seeds of 200 still passed the story's second, so **such a queue now counts from 33 ms.** The worst of 200 is then 850 ms. In 30 seeds, a lower bar for being behind, an earlier shrinking and a lower weight each left the worst over a second.
+The story's bound on refusals, which is twice what is done, has less room: the worst seed had 1.97 times.
 
 - **Writes** were starved by arithmetic. A lane does its spare divided by what its wait exceeds the wanted time by. With gets at 145 ms and writes at 370, a spare shared 85 to 15 gives 5% writes. A fixed weight would suit one ratio of waits, so it follows the refusals.
   In a lasting simulated overload writes went from 9 or 10% to 16 or 17%.
@@ -117,6 +119,18 @@ So that story's tail was what gathered before the first limit, which was 3,500 r
 | A shrinking spare | 430 | 10.3 | 0 |
 | And weighted writes | 378; 336 | 14.2; 14.3 | 392; 57 |
 | And a quarter after a stall, with three settings of the shrinking | 334; 309; 357 | 14.6; 14.5; 13.7 | 6; 1; 0 |
+
+**On 32 quiet cores,** three alternating runs compared the rule before and after, with 50 ms for the common queue. The two loads ran side by side on new clusters, and no answer was wrong.
+
+| load | rule | thousands done a second | writes, % | p99 of gets, ms | failed or unknown |
+|---|---|---|---|---|---|
+| 24 cores, and 500 clients offer 9,720 | before | 4,025; 4,173; 4,764 | 8.7; 8.9; 9.9 | 638; 629; 629 | 0 |
+| | after | 3,549; 3,468; 3,580 | 14.5; 14.6; 14.6 | 738; 604; 679 | 0 |
+| A storm of 1,800 clients on eight cores | before | 601; 707; 799 | 9.2; 8.9; 9.5 | 9,127; 10,201; 8,993 | 11,403; 46,273; 28,154 |
+| | after | 492; 531; 572 | 13.8; 13.9; 13.7 | 6,644; 7,583; 7,114 | 4,754; 11,437; 4,568 |
+
+**The targets are still missed.** Writes have their share, and more of them are done, but the total falls by 12 to 28%. How much of that is the dearer mix was not measured, and nor was the peak. The p99 at twice the peak stays over 0.6 s.
+Storms fail a quarter as many requests, which is still more than under the three old rules. Their p99 grows by nearly a second each second, so the slowest requests are those that were due at the start.
 
 ## Loaders
 

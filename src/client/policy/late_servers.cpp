@@ -107,10 +107,10 @@ bool LateServers::sees_queues() const {
 bool LateServers::has_long_queue(Shard& shard, Use use, Time now) const {
   if (is_calm() || !shard.latest_route()) return false;
   const Duration longest = shard.log().recovers(now) ? kLongQueueAfterAPause : kLongQueue;
-  // Each round of a request stands in a common queue, so half is long enough. A reply that is still owed
+  // Each round of a request stands in a common queue, so a third is long enough. A reply that is still owed
   // was not merely left unread by an owner that polls seldom.
   const Link* const home = shard.latest_route()->home().peer->current();
-  if (common_queue_ > longest / 2 && home != nullptr && home->owed_for(now) > longest / 4) return true;
+  if (common_queue_ > longest / 3 && home != nullptr && home->owed_for(now) > longest / 6) return true;
   const std::span copies(shard.latest_route()->replicas);
   return std::ranges::any_of(use == Use::kRead ? copies.first(1) : copies, [&](const Replica& copy) {
     const auto found = late_.find(copy.peer);
