@@ -51,6 +51,19 @@ A run doubles the writes, and saves round trips. Where many connections write at
 
 With 100 pipelines on each thread, runs of 100 bytes gained nothing. One connection doubles its rate even at 4,000 bytes. Going by the number of pipelines at the moment, and not by its recent peak, let an eighth of the commands into runs, and cost 15% more processor time.
 
+## Against the targets
+
+These are medians of three runs of `benchmarks/gateway.sh` on four cores of a busy machine, in thousands of `SET`s a second. Valkey's rate in the same runs is in brackets.
+
+| keys, connections × pipeline | before runs | with them |
+|---|---|---|
+| 1,000,000, 1 × 1 | 6.1 (42) | 6.0 (47) |
+| 1,000,000, 1 × 1,024 | 5.8 (397) | 58 (456) |
+| 1,000,000, 50 × 64 | 82 (452) | 86 (415) |
+| 1,000, 50 × 64 | 115 (697) | 101 (509) |
+
+Both targets are missed. One connection made 57 to 73 in other runs, against 75, and its thread is then 70% busy. Fifty reach a fifth of Valkey's rate, against a third: a run makes two writes for each key, and `--unordered`, with one, reaches only half on these cores.
+
 ## Where it meets the rest
 
 The tests are in `tests/gateway/runs_test.cpp`, and the stories in `tests/sim/transaction/fault_stories.cpp`.

@@ -19,6 +19,9 @@ A run of pipelined commands reads ahead, so it asks the same function, and ends 
 Session tickets are off and no `close_notify` is sent, since an idle client would leave either unread and look stalled. OpenSSL is not told of the end of the input, because it would then refuse to answer a half-closed client.
 The first four cases of `stalled-client-applies-twice` were run once over TLS with ioredis, and no write applied twice. What TLS costs has not been measured.
 
+**Over TLS again.** Sixteen scripts on the order of writes and on resends were run once with their sockets wrapped in TLS. Fourteen were right. One opens its socket in another process, and one never got its client to time out.
+All of them close TCP, and so they missed [a close that is only a `close_notify`](bugs/tls-close-goes-unseen.md).
+
 ## Where it meets the rest
 
 A user's rights are tested before a command takes its turn, and a refusal leaves nothing in the store. So the rules on failovers, order, request ids, expiry, the archive and overload meet only commands that have passed. A refused `WATCH` spoils its `EXEC` as any refusal does.

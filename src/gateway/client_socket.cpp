@@ -68,8 +68,9 @@ bool ClientSocket::has_delivered_end() const {
 }
 
 // The kernel gives the age of the last acknowledgement. The end of the stream carries one, and a reset does
-// not.
+// not. A close_notify is data, and may leave that age as it was.
 ClientSocket::State ClientSocket::state() const {
+  const bool has_notified = tls_ != nullptr && tls_->has_ended();
   const tcp_info info = info_of(fd_);
   int unread = 0;
   ::ioctl(fd_, SIOCINQ, &unread);
@@ -77,18 +78,22 @@ ClientSocket::State ClientSocket::state() const {
   const bool reset = over && !has_delivered_end();
   const uint64_t transmitted = sent_and_not_in(SIOCOUTQNSD);
   const uint64_t acknowledged = acknowledged_bytes();
-  return {.closed = over || info.tcpi_state == TCP_CLOSE_WAIT || info.tcpi_state == TCP_LAST_ACK,
-          .reset = reset,
-          .finished = over && !reset,
-          .backed_up = acknowledged == transmitted && transmitted < sent_bytes_,
-          // A reset acknowledges nothing, and a delayed acknowledgement can cause one retransmission.
-          .losing = acknowledged < transmitted && info.tcpi_retransmits > (reset ? 1 : 0),
-          .unread_bytes = static_cast<size_t>(unread),
-          .transmitted_bytes = transmitted,
-          .acknowledged_bytes = acknowledged,
-          .since_received = info.tcpi_last_data_recv * 1ms,
-          .since_sent = info.tcpi_last_data_sent * 1ms,
-          .since_closed = reset ? 0ms : info.tcpi_last_ack_recv * 1ms};
+  return {
+      .closed = over || has_notified || info.tcpi_state == TCP_CLOSE_WAIT || info.tcpi_state == TCP_LAST_ACK,
+      .reset = reset,
+      .finished = over && !reset,
+      .backed_up = acknowledged == transmitted && transmitted < sent_bytes_,
+      // A reset acknowledges nothing, and a delayed acknowledgement can cause one retransmission.
+      .losing = acknowledged < transmitted && info.tcpi_retransmits > (reset ? 1 : 0),
+      .unread_bytes = static_cast<size_t>(unread) + (tls_ != nullptr ? tls_->pending_bytes() : 0),
+      .transmitted_bytes = transmitted,
+      .acknowledged_bytes = acknowledged,
+      .since_received = info.tcpi_last_data_recv * 1ms,
+      .since_sent = info.tcpi_last_data_sent * 1ms,
+      .since_closed =
+          reset ? 0ms
+                : std::min(info.tcpi_last_ack_recv, has_notified ? info.tcpi_last_data_recv : UINT32_MAX) *
+                      1ms};
 }
 
 Duration ClientSocket::since_received() const { return info_of(fd_).tcpi_last_data_recv * 1ms; }

@@ -61,7 +61,7 @@ class ClientSocket {
 
   const int fd_;
   std::unique_ptr<Stream> stream_;
-  const TlsStream* tls_ = nullptr;  // The same stream, if it is encrypted.
+  TlsStream* tls_ = nullptr;  // The same stream, if it is encrypted.
   uint64_t sent_bytes_ = 0;
   bool ended_ = false;
   std::optional<char> withheld_;

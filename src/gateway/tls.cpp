@@ -3,8 +3,12 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <array>
+
 namespace tessera::gateway {
 namespace {
+
+constexpr size_t kMostAheadBytes = 32 * kKiB;
 
 class OpenSslStream final : public TlsStream, StreamEvents {
  public:
@@ -33,17 +37,13 @@ class OpenSslStream final : public TlsStream, StreamEvents {
     return sent;
   }
 
-  // OpenSSL reads no further than the record that it opens, so epoll knows of all but that one's rest.
   Transfer receive(MutableBytes into) override {
-    size_t got = 0;
-    for (size_t count = 0; got < into.size() && !has_ended_; got += count) {
-      ERR_clear_error();
-      if (SSL_read_ex(ssl_.get(), &into[got], into.size() - got, &count) == 1) continue;
-      if (has_failed()) has_ended_ = true;
-      break;
-    }
+    size_t got = ahead_.copy(into.data(), into.size());
+    ahead_.erase(0, got);
+    if (ahead_.empty()) ahead_.shrink_to_fit();
+    got += decrypt(into.subspan(got));
     watch_unpolled();
-    return {got, got == 0 && has_ended_ ? StreamError::kBroken : StreamError::kNone};
+    return {got, got == 0 && has_ended_ && ahead_.empty() ? StreamError::kBroken : StreamError::kNone};
   }
 
   void set_reading(bool reading) override {
@@ -54,11 +54,30 @@ class OpenSslStream final : public TlsStream, StreamEvents {
   Path path(Side side) const override { return socket_->path(side); }
   void encrypt(Side /*side*/, Bytes /*key*/) override { throw std::logic_error("it is encrypted already"); }
   std::optional<Duration> network_round_trip() const override { return socket_->network_round_trip(); }
+  bool has_ended() override {
+    std::array<char, kMostAheadBytes> room;
+    ahead_.append(room.data(), decrypt(MutableBytes(room).subspan(ahead_.size())));
+    watch_unpolled();
+    return has_ended_;
+  }
+  size_t pending_bytes() const override { return ahead_.size() + SSL_pending(ssl_.get()); }
   bool is_in_mid_record() const override { return in_mid_record_; }
   uint64_t handshake_bytes() const override { return handshake_bytes_; }
   uint64_t record_bytes() const override { return record_bytes_; }
 
  private:
+  // OpenSSL reads no further than the record that it opens, so epoll knows of all but that one's rest.
+  size_t decrypt(MutableBytes into) {
+    size_t got = 0;
+    for (size_t count = 0; got < into.size() && !has_ended_; got += count) {
+      ERR_clear_error();
+      if (SSL_read_ex(ssl_.get(), &into[got], into.size() - got, &count) == 1) continue;
+      if (has_failed()) has_ended_ = true;
+      break;
+    }
+    return got;
+  }
+
   // OpenSSL is not told of the end of the input, after which it would refuse to send the replies.
   static int read(BIO* bio, char* into, size_t room, size_t* count) {
     auto& self = *static_cast<OpenSslStream*>(BIO_get_data(bio));
@@ -101,7 +120,7 @@ class OpenSslStream final : public TlsStream, StreamEvents {
   }
 
   void watch_unpolled() {
-    reading_ && (has_ended_ || SSL_pending(ssl_.get()) > 0) ? unpolled_.after(0ns) : unpolled_.cancel();
+    reading_ && (has_ended_ || pending_bytes() > 0) ? unpolled_.after(0ns) : unpolled_.cancel();
   }
 
   void on_readable() override {
@@ -119,6 +138,7 @@ class OpenSslStream final : public TlsStream, StreamEvents {
   std::unique_ptr<Stream> socket_;
   Timer unpolled_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  std::string ahead_;  // What has_ended() has decrypted.
   uint64_t handshake_bytes_ = 0;
   uint64_t record_bytes_ = 0;
   bool has_replied_ = false;

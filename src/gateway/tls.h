@@ -12,6 +12,11 @@ namespace tessera::gateway {
 class TlsStream : public Stream {
  public:
   virtual bool is_in_mid_record() const = 0;
+  // Whether the input has ended, which a close_notify tells while the connection stays open. It reads ahead
+  // for that, but sees no end that lies behind more than 32 KiB.
+  virtual bool has_ended() = 0;
+  // Those that receive() will give, and that the kernel no longer has.
+  virtual size_t pending_bytes() const = 0;
   // What the kernel has been given during the handshake, and since.
   virtual uint64_t handshake_bytes() const = 0;
   virtual uint64_t record_bytes() const = 0;
