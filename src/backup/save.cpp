@@ -2,6 +2,7 @@
 
 #include "backup/crew.h"
 #include "backup/failure.h"
+#include "backup/page_census.h"
 #include "backup/session.h"
 #include "client/read/scan.h"
 #include "client/request.h"
@@ -34,7 +35,8 @@ bool save_level(Session& session, Bytes name, const collection::Level& level, co
 
 // Saves what the key holds at some moment. That is a head only once the file has all the levels that it
 // names.
-void save_paged(Session& session, const std::string& name, const Add& add) {
+// Returns false if a page is lost.
+bool save_paged(Session& session, const std::string& name, const Add& add) {
   std::vector<Word> saved;
   std::optional<Word> missed;
   for (int looks = 0; looks < kMostLooksAtAHead; ++looks) {
@@ -45,24 +47,33 @@ void save_paged(Session& session, const std::string& name, const Add& add) {
       entry = {.key = name, .value = value = bytes(found.value), .expires_at_ms = found.expires_at_ms};
       entry->type = is_head(found) ? static_cast<uint8_t>(found.counter) : 0;
     });
-    if (!entry) return;
-    const auto head = entry->type != TESSERA_STRING ? collection::PagedHead::in(value) : std::nullopt;
-    if (!head) return add(*entry);
-    if (missed && head->names(*missed)) throw Failure(TESSERA_LOST, "a page of a collection is lost");
+    if (!entry) return true;
+    const auto head = collection::PagedHead::in(entry->type != TESSERA_STRING ? value : "")
+                          .value_or(collection::PagedHead());
+    if (missed && head.names(*missed)) return false;
     missed.reset();
     // The newest go soonest.
-    for (const collection::Level& level : head->levels) {
+    for (const collection::Level& level : head.levels) {
       if (missed || std::ranges::count(saved, level.id) != 0) continue;
       save_level(session, name, level, add) ? saved.push_back(level.id) : void(missed = level.id);
     }
-    if (!missed) return add(*entry);
+    if (missed) continue;
+    add(*entry);
+    return true;
   }
   throw Failure(TESSERA_UNAVAILABLE,
                 "a collection changes faster than it can be read; take the backup without --scan");
 }
 
+struct Tally {
+  std::atomic<uint64_t> pages = 0;
+  std::mutex mutex;
+  std::vector<std::string> lost;
+};
+
 // Takes one shard after another, until it meets the end of the scan.
-void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& file, Crew& crew) {
+void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& file, Crew& crew,
+                 Tally& tally) {
   BlockBuilder block;
   const auto write_block = [&] {
     crew.advance(block.entries(), block.size());
@@ -70,6 +81,7 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
   };
   const Add add = [&](const Entry& entry) {
     block.add(entry);
+    if (is_hidden(entry.key)) ++tally.pages;
     if (block.full()) write_block();
   };
   // The count may pass the last shard that a cursor can name.
@@ -93,7 +105,11 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
              .type = type});
       }
     }
-    for (const std::string& name : paged) save_paged(session, name, add);
+    for (const std::string& name : paged) {
+      if (save_paged(session, name, add)) continue;
+      const std::scoped_lock held(tally.mutex);
+      tally.lost.push_back(name);
+    }
     if (next == 0) break;
     cursor = cursor_shard(next) == cursor_shard(*cursor) ? next : take_shard();
   }
@@ -106,11 +122,13 @@ uint64_t save(ClientSettings settings, Writer& file, unsigned threads) {
   // Its pages come one at a time, so a refusal would spare the servers nothing.
   Crew crew("backing up", 0);
   std::atomic<uint32_t> next_shard = 0;
+  Tally tally;
   crew.run(threads, [&] {
     Session session(settings);
-    save_shards(session, next_shard, file, crew);
+    save_shards(session, next_shard, file, crew, tally);
   });
-  return crew.keys();
+  refuse_lost_collections(std::move(tally.lost));
+  return crew.keys() - tally.pages;
 }
 
 }  // namespace tessera::backup

@@ -7,6 +7,7 @@
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "backup/instant_files.h"
+#include "backup/page_census.h"
 #include "backup/reception.h"
 #include "backup/session.h"
 #include "client/doorbell.h"
@@ -88,8 +89,11 @@ class Taking {
       }
     }
     refuse_lost_fates();
+    // Each part has only some of a collection's pages.
+    if (errand_.part.count == 1) census_.refuse_lost_pages(cluster_.settings());
     files_.commit({collector.order().backup, taken_at_ms_}, collector.taken(), any_view().spec);
-    return Taken{collector.keys(), !collector.has_changes(), files_.bytes()};
+    return Taken{collector.keys() - std::min(collector.keys(), census_.pages()), !collector.has_changes(),
+                 files_.bytes()};
   }
 
  private:
@@ -116,10 +120,20 @@ class Taking {
     try {
       files_.append(shard, header, payload);
       intents_.note(shard, header, payload);
+      if (!header.has(archiver::BatchHeader::kDecisions)) note_pages(payload);
       crew_.advance(0, payload.size());
     } catch (const std::runtime_error& error) {
       fail(std::current_exception());
       throw archiver::Refusal(error.what());
+    }
+  }
+
+  void note_pages(Bytes payload) {
+    std::vector<archiver::Entry> entries;
+    archiver::decode_entries(payload, entries);
+    for (const archiver::Entry& entry : entries) {
+      if (!entry.absent && (is_hidden(entry.key) || !entry.extensions.empty()))
+        census_.note(entry.key, entry.value, type_in(entry.extensions));
     }
   }
 
@@ -195,6 +209,7 @@ class Taking {
   Cluster cluster_;
   Doorbell bell_;
   archiver::OpenIntents intents_;
+  PageCensus census_;
   int64_t taken_at_ms_ = 0;
   std::mutex mutex_;
   std::exception_ptr failure_;
