@@ -6,6 +6,7 @@
 
 #include "backup/crew.h"
 #include "backup/failure.h"
+#include "backup/kept_keys.h"
 #include "backup/session.h"
 #include "backup/window.h"
 #include "client/request.h"
@@ -38,12 +39,19 @@ bool may_pass(uint32_t status) {
 }
 
 // A merge that was under way then must not end now, since its pages may have been deleted meanwhile.
-std::optional<std::string> without_claims(const Entry& entry) {
+std::optional<std::string> restored_head(const Entry& entry, int64_t now_ms) {
   auto head = entry.type != TESSERA_STRING ? collection::PagedHead::in(entry.value) : std::nullopt;
-  if (!head || head->claims.empty()) return std::nullopt;
+  if (!head) return std::nullopt;
   head->claims.clear();
+  for (collection::Level& level : head->levels) level.restored_ms = now_ms;
   return head->encode();
 }
+
+// What a restore's threads share about collections with pages.
+struct Paged {
+  KeptKeys kept;
+  std::atomic<int64_t> began_ms = 0;  // Its heads and pages bear this time.
+};
 
 // Sends the deletes again and again, until each has been answered.
 uint64_t delete_keys(Session& session, std::vector<std::string> keys, tessera_condition condition) {
@@ -80,7 +88,7 @@ uint64_t delete_keys(Session& session, std::vector<std::string> keys, tessera_co
 class Loader {
  public:
   Loader(const ClientSettings& settings, Source& file, Crew& crew, Window& window, bool overwrite,
-         Clock::duration patience_when_full, Restored& tally)
+         Clock::duration patience_when_full, Restored& tally, Paged& paged)
       : file_(file),
         crew_(crew),
         window_(window),
@@ -88,6 +96,7 @@ class Loader {
         refills_(settings.refills),
         patience_when_full_(patience_when_full),
         tally_(tally),
+        paged_(paged),
         session_(for_restoring(settings)) {}
 
   void run() {
@@ -131,6 +140,18 @@ class Loader {
     return held_bytes_ > 0 || !file_ended_;
   }
 
+  enum class Fate : uint8_t { kPlain, kSpared, kLeftOut };
+
+  // A head that stays may have lost a page, which the file then mends.
+  Fate fate_of(const Entry& entry, bool is_paged_head) {
+    if (!is_paged_head && !is_page(entry.key)) return Fate::kPlain;
+    const KeptKeys::Levels* kept =
+        overwrite_ ? nullptr : &paged_.kept.find(name_in(entry.key), plain_session_);
+    if (kept == nullptr || !*kept) return is_paged_head ? Fate::kPlain : Fate::kSpared;
+    return !is_paged_head && std::ranges::count(**kept, tail_of(entry.key).id) != 0 ? Fate::kPlain
+                                                                                    : Fate::kLeftOut;
+  }
+
   void submit() {
     if (Clock::now() < resume_at_) return;
     const std::optional<int64_t> now_ms = session_.store().time_ms();
@@ -141,16 +162,24 @@ class Loader {
         throw Failure(TESSERA_UNAVAILABLE,
                       "too few servers answered with clocks that agree to tell which keys have expired");
       const bool absent = entry.absent || (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms);
+      int64_t unset = 0;
+      if (paged_.began_ms == 0) paged_.began_ms.compare_exchange_strong(unset, now_ms.value_or(0));
+      const std::optional<std::string> head = absent ? std::nullopt : restored_head(entry, paged_.began_ms);
+      const Fate fate = absent ? Fate::kPlain : fate_of(entry, head.has_value());
+      if (fate == Fate::kLeftOut) {
+        tally_.kept += head ? 1 : 0;
+        finish(tag);
+        continue;
+      }
       // A page never changes, but one that the cluster has may be about to be swept.
-      const bool is_its_page = is_page(entry.key);
-      const bool replaces = is_its_page ? !absent : overwrite_ && (!absent || file_.deletes());
+      const bool replaces =
+          is_page(entry.key) ? fate == Fate::kSpared : overwrite_ && (!absent || file_.deletes());
       // A refill's delete ends an intent whose fate is lost.
       if (absent && !replaces && !refills_ && entry.request_ids.empty()) {
         if (!entry.absent) ++tally_.expired;
         finish(tag);
         continue;
       }
-      const std::optional<std::string> head = without_claims(entry);
       const Bytes value = head ? Bytes(*head) : entry.value;
       const tessera_status status = session_.store().restore(
           {.size = sizeof(tessera_request),
@@ -160,7 +189,8 @@ class Loader {
            .value = {value.data(), value.size()},
            .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
            .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
-           .expiry_ms = is_its_page ? expiry_of_restored_page(now_ms.value_or(0)) : entry.expires_at_ms,
+           .expiry_ms =
+               fate == Fate::kSpared ? expiry_of_restored_page(paged_.began_ms) : entry.expires_at_ms,
            .delta = absent ? 0 : entry.type,
            .with_values = kOwnMark},
           entry.request_ids);
@@ -210,7 +240,9 @@ class Loader {
   bool refills_;
   Clock::duration patience_when_full_;
   Restored& tally_;
+  Paged& paged_;
   Session session_;
+  std::optional<Session> plain_session_;
   std::array<Slot, kBlocksInFlight> slots_;
   std::deque<uint64_t> unsent_;
   size_t in_flight_ = 0;
@@ -279,9 +311,11 @@ uint64_t sweep(const ClientSettings& settings, Bytes prefix, Sweep kind,
 void restore(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally) {
   Crew crew("restoring", file.file_bytes());
+  Paged paged{KeptKeys(settings)};
   Window window(threads * kBlocksInFlight);
   crew.run(threads, [&] {
-    Loader(settings, file, crew, window, overwrite, after_loss ? kPatience : kPatienceWhenFull, tally).run();
+    Loader(settings, file, crew, window, overwrite, after_loss ? kPatience : kPatienceWhenFull, tally, paged)
+        .run();
   });
 }
 

@@ -53,6 +53,7 @@ struct Level {
   uint64_t bytes = 0;
   uint64_t pages = 0;
   std::array<Tree, kMostIndexes> trees;
+  int64_t restored_ms = 0;  // When the restore began that wrote the head, if one did. See format/page_key.h.
 };
 
 // Some client is writing a level. Only while the head has this may that level come to be named.

@@ -1,6 +1,8 @@
 // How the pages of large collections are stored. See "Collections" in docs/formats.md.
 #pragma once
 
+#include <optional>
+
 #include "format/hidden_key.h"
 
 namespace tessera {
@@ -32,8 +34,11 @@ constexpr int64_t kCopiesSparedMs = 300'000;
 constexpr int64_t kCopiedFromMs = int64_t{1} << 61;
 constexpr int64_t expiry_of_copied_page(int64_t now_ms) { return kCopiedFromMs + now_ms + kCopiesSparedMs; }
 
-constexpr bool is_spared(int64_t expires_at_ms, int64_t now_ms, bool was_named) {
-  if (expires_at_ms < kSparedFromMs) return !was_named && expires_at_ms > kCopiedFromMs + now_ms;
+// `dropped` is set if a head is known to have named the page's level, to when the restore began that wrote
+// that head. Neither that restore nor an earlier one will write it again.
+constexpr bool is_spared(int64_t expires_at_ms, int64_t now_ms, std::optional<int64_t> dropped) {
+  if (expires_at_ms < kSparedFromMs) return !dropped && expires_at_ms > kCopiedFromMs + now_ms;
+  if (dropped && expires_at_ms <= expiry_of_restored_page(*dropped)) return false;
   return expires_at_ms != kPageExpiry && expires_at_ms > kSparedFromMs + now_ms;
 }
 

@@ -87,7 +87,8 @@ void Pages::note_change(Bytes name, Bytes before, Bytes after, bool memory_full)
   SuspectLevels dropped;
   for (const collection::Level& level : old->levels) {
     if (next.names(level.id) || !sweeping_.emplace(level.id.low, level.id.high).second) continue;
-    std::vector<uint32_t>& pages = dropped.emplace_back(level.id, std::vector<uint32_t>(level.pages)).pages;
+    std::vector<uint32_t>& pages =
+        dropped.emplace_back(level.id, std::vector<uint32_t>(level.pages), level.restored_ms).pages;
     std::iota(pages.begin(), pages.end(), 0);
   }
   if (!dropped.empty()) tasks_.spawn(sweep_soon(std::string(name), std::move(dropped)));
@@ -174,13 +175,13 @@ Task<> Pages::sweep_soon(std::string name, SuspectLevels levels) {
   std::vector<Word> ids;
   for (const SuspectLevel& level : levels) ids.push_back(level.id);
   co_await sleep_for(host_.env, kBeforeSweep);
-  co_await sweep(std::move(name), levels, true);
+  co_await sweep(std::move(name), levels);
   for (const Word id : ids) sweeping_.erase({id.low, id.high});
 }
 
 // A level is claimed before it has a page, and once only. So one that is neither claimed nor named never will
 // be.
-Task<> Pages::sweep(std::string name, SuspectLevels& levels, bool were_named) {
+Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
   Reading found = co_await host_.read(name, host_.usual_deadline());
   std::optional<PagedHead> head = paged_head_in(found);
   if (head && std::ranges::any_of(head->claims, std::bind_front(&Merges::has_lapsed, &merges_))) {
@@ -202,7 +203,7 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels, bool were_named) {
       TaskGroup erasures(host_.env);
       for (const uint32_t number : std::span(level.pages).subspan(left)) {
         cache().drop({level.id, number});
-        erasures.spawn(erase(key_of_page(name, level.id, number), were_named), goes_on);
+        erasures.spawn(erase(key_of_page(name, level.id, number), level.dropped), goes_on);
       }
       co_await erasures.join();
       if (goes_on) level.pages.resize(left);
@@ -211,14 +212,15 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels, bool were_named) {
   std::erase_if(levels, [](const SuspectLevel& level) { return level.pages.empty(); });
 }
 
-Task<bool> Pages::erase(std::string key, bool was_named) {
-  const auto unless_spared = [](void* named, tessera_item* page) {
-    return is_spared(page->expires_at_ms, page->earliest_ms, *static_cast<bool*>(named)) &&
+Task<bool> Pages::erase(std::string key, std::optional<int64_t> dropped) {
+  const auto unless_spared = [](void* context, tessera_item* page) {
+    return is_spared(page->expires_at_ms, page->earliest_ms,
+                     *static_cast<std::optional<int64_t>*>(context)) &&
                    !TESSERA_MUTANT(sweep_takes_restored_pages)
                ? TESSERA_KEEP
                : TESSERA_REMOVE;
   };
-  co_return (co_await host_.update(key, unless_spared, &was_named)).status <= TESSERA_CONFLICT;
+  co_return (co_await host_.update(key, unless_spared, &dropped)).status <= TESSERA_CONFLICT;
 }
 
 }  // namespace tessera

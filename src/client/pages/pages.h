@@ -49,7 +49,7 @@ class Pages {
 
   // Deletes the pages of those levels that the head neither names nor claims, and takes those out of the
   // list.
-  Task<> sweep(std::string name, SuspectLevels& levels, bool were_named = false);
+  Task<> sweep(std::string name, SuspectLevels& levels);
   bool is_tidy() const { return !merges_.has_brief_work(); }
 
  private:
@@ -61,7 +61,7 @@ class Pages {
   Task<Cause> fetch_all(std::string name, std::vector<collection::PageId> pages, Time deadline);
   Task<> sweep_soon(std::string name, SuspectLevels levels);
   Task<Cause> copy_level(collection::LevelCopy& copy, Time deadline);
-  Task<bool> erase(std::string key, bool was_named);
+  Task<bool> erase(std::string key, std::optional<int64_t> dropped);
 
   PageHost host_;
   Merges merges_{host_};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -10,6 +11,7 @@ namespace tessera {
 struct SuspectLevel {
   Word id;
   std::vector<uint32_t> pages;
+  std::optional<int64_t> dropped;  // See is_spared().
 };
 using SuspectLevels = std::vector<SuspectLevel>;
 

@@ -55,7 +55,7 @@ Task<> Orphans::sweep(Collections& collections) {
   for (auto next = collections.begin(); next != collections.end();) {
     TaskGroup sweeps(owner_.env());
     for (size_t count = 0; count < kAtOnce && next != collections.end(); ++count, ++next) {
-      for (auto& [id, pages] : next->second) {
+      for (auto& [id, pages, dropped] : next->second) {
         std::ranges::sort(pages);
         pages.erase(std::ranges::unique(pages).begin(), pages.end());
       }
