@@ -40,6 +40,36 @@ The copies get new ids and belong to that one transaction. With the old ids, ren
 
 The first version copied the head for each command, as a whole head does. A plan of 800 pipelined `ZINCRBY`s grew it to over 100 KB, and copying and page faults took about half of the gateway's time: 53 µs a command. A plan now parks the changes beside a short head (`src/collection/parking.h`). That, a smaller table of pages and a guessed start for searches together gave 25 µs. Both runs were on a machine with a load average over 75.
 
+A rank then spent two thirds of its time on cache misses, one level after the other. Going down all trees side by side with prefetches, and merging a level of up to twice the newer ones' size, together took it from 12 to 7.2 µs. They were not timed apart. `ZINCRBY` stayed at 19 to 21 µs, with a flat profile: the gateway's request for each command, the planner, allocation, and merges.
+
+These are thousands a second at a million entries, with 50 connections and two gateway threads. Everything shared four cores of a machine with a load average near 80. Each cell has Valkey 9.1 first, and both of two runs.
+
+| command | no pipeline | pipelines of 16 |
+|---|---|---|
+| `ZADD` | 44–48; 17–22 | 98–117; 45–50 |
+| `ZINCRBY` | 42–56; 21–23 | 147–167; 49–50 |
+| `ZRANK` | 50–51; 37–41 | 163–166; 190–209 |
+| the top 100 | 20–21; 14–15 | 27–28; 24–25 |
+| `HSET` | 53–60; 17–28 | 272–356; 62–66 |
+| `HGET` | 58–75; 39–42 | 333–339; 152–275 |
+| `RPUSH` | 76–92; 25–34 | 364–556; 69–76 |
+| `LPOP` | 53–78; 18–31 | 362–437; 57–66 |
+
+**So the goals of twice Valkey with pipelines, and level without, are missed.** The prototype ran a batch of commands in one update and kept its head decoded, and had no gateway's rules to pass. That is the next thing to try. The p99 of lone `ZINCRBY`s was 3.8 ms in one run, and 7.8 and 8.2 in two before the last change.
+
+A hash of 10,000 rooms through eight gateways took 9,900 to 11,900 writes a second in four runs, with a p99 of 38 to 57 ms. A hash of ten fields took 14,600, so the writers' turns are the limit. Twelve new Python clients' first ranks among 30 million members took 0.87 to 3.0 ms, with a median of 1.4. That board took 1.3 GiB. While it was filled with a cache of 256 MiB, one `ZADD` of 4,000 members at ten million was refused for its pages, so the rest had 6 GB. Ten million pops were not run.
+
+## What an independent test found
+
+It saw no wrong answer under faults and power cuts. These faults are mended:
+
+- A backup succeeded with a head whose pages were lost, and a scan failed without naming the key.
+- `restore --keep-existing` wrote the pages of keys that it kept, and filled a cluster that had been 61% full. It now settles each key when it first meets it. If the parts of a restore settle one differently, because it is deleted between them, it answers "lost".
+- Restored pages outlasted a deleted head for a day, and those of a refused `RENAME` for a quarter of an hour.
+- A member of 600 KB could be added, but not removed.
+
+One is open. After a loss, a head that survives without a page that is newer than the backup answers "lost" until the operator restores that key, where a string would have come back by itself. That was 94 of 155 busy queues. A refill should take such a head for lost.
+
 ## Where they meet other features
 
 The head is a value, so [the rows for collections](collections.md#where-they-meet-other-features) hold for it. These are the rest.
@@ -55,7 +85,7 @@ The head is a value, so [the rows for collections](collections.md#where-they-mee
 | A delete and a new life | The claim goes with the head. | `PagesAgainstRedis`, `AreCopiedForARenameAndThenLiveApart`, `ASweepMeetsThePagesOfARename` |
 | Folding, cleaning, a rehash, a split | Pages are keys. | Folding in every story. The others were not tried. |
 | The archive, a power cut | `PageHost::sync`, `Merges::is_due` | `TheArchiveAlwaysHasAHeadsPages` |
-| A backup, a restore, a loss | `save_paged`, `is_spared`, `without_claims`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. No refill after a partial loss was tried. |
+| A backup, a restore, a loss | `save_paged`, `is_spared`, `KeptKeys`, `PageCensus`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. `tests/backup/pages_test.cpp`. A refill after a partial loss was tried only outside these. |
 | A full cluster, overload | `shrinks`. Page writes are charged to their shard's admission. | `AFullClusterTakesRemovalsFromPages` |
 | No keeper, no etcd | Merges wait as puts do. | |
 | Programs of 0.4.0 | `Planner::check_format` | `HeadsAndHiddenKeysWaitForTheUpgrade` |

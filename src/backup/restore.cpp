@@ -152,6 +152,22 @@ class Loader {
                                                                                     : Fate::kLeftOut;
   }
 
+  tessera_status send(uint64_t tag, Bytes value, bool absent, bool replaces, Fate fate) {
+    const Entry& entry = entry_of(tag);
+    return session_.store().restore(
+        {.size = sizeof(tessera_request),
+         .op = absent ? TESSERA_DELETE : TESSERA_PUT,
+         .tag = absent ? tag | kOnlyIds : tag,
+         .key = {entry.key.data(), entry.key.size()},
+         .value = {value.data(), value.size()},
+         .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
+         .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
+         .expiry_ms = fate == Fate::kSpared ? expiry_of_restored_page(paged_.began_ms) : entry.expires_at_ms,
+         .delta = absent ? 0 : entry.type,
+         .with_values = kOwnMark},
+        entry.request_ids);
+  }
+
   void submit() {
     if (Clock::now() < resume_at_) return;
     const std::optional<int64_t> now_ms = session_.store().time_ms();
@@ -180,20 +196,7 @@ class Loader {
         finish(tag);
         continue;
       }
-      const Bytes value = head ? Bytes(*head) : entry.value;
-      const tessera_status status = session_.store().restore(
-          {.size = sizeof(tessera_request),
-           .op = absent ? TESSERA_DELETE : TESSERA_PUT,
-           .tag = absent ? tag | kOnlyIds : tag,
-           .key = {entry.key.data(), entry.key.size()},
-           .value = {value.data(), value.size()},
-           .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
-           .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
-           .expiry_ms =
-               fate == Fate::kSpared ? expiry_of_restored_page(paged_.began_ms) : entry.expires_at_ms,
-           .delta = absent ? 0 : entry.type,
-           .with_values = kOwnMark},
-          entry.request_ids);
+      const tessera_status status = send(tag, head ? Bytes(*head) : entry.value, absent, replaces, fate);
       if (status == TESSERA_BUSY) return;
       if (status != TESSERA_OK) throw Failure(status, session_.store().last_error());
       ++in_flight_;

@@ -9,6 +9,9 @@ namespace {
 
 using By = Range::By;
 
+// A new score writes a member three times, which must fit a head.
+constexpr size_t kMaxMemberBytes = 256 * kKiB;
+
 std::optional<double> score_of(const std::optional<Bytes>& entry) {
   return entry ? std::optional(scored(*entry).score) : std::nullopt;
 }
@@ -61,6 +64,8 @@ void add(const Call& call, const Adding& adding) {
   for (size_t i = 0; i < adding.pairs.size(); i += 2) {
     given.push_back(score_argument(adding.pairs[i]));
     members.push_back(adding.pairs[i + 1]);
+    if (members.back().size() > kMaxMemberBytes)
+      throw Lack("ERR a sorted set's member may have at most 256 KiB");
   }
   const Entries set = call.key().open(TESSERA_SORTED_SET);
   const EntryList names = sorted(members);

@@ -94,6 +94,10 @@ TEST_F(PagesOnCluster, WhatWouldWriteTooMuchIsRefused) {
   fill(redis, "ZADD", "board");
   for (const char* line : {"ZUNIONSTORE other 1 board", "ZREMRANGEBYRANK board 0 5500"})
     EXPECT_THAT(redis(line), StartsWith("-ERR one command may write at most 1 MiB")) << line;
+  const std::string longest(256 * kKiB, 'm');
+  EXPECT_THAT(redis.call({"ZADD", "board", "1", longest + "m"}), HasSubstr("at most 256 KiB"));
+  for (const char* score : {"1", "2"}) EXPECT_EQ(redis.call({"ZINCRBY", "board", "1", longest}), bulk(score));
+  EXPECT_EQ(redis.call({"ZREM", "board", longest}), integer_reply(1));
   EXPECT_EQ(redis("ZREMRANGEBYRANK board 1000 -1"), integer_reply(kMembers - 1000));
   EXPECT_EQ(redis("RENAME board other"), "+OK\r\n");
   EXPECT_EQ(redis.call({"ZREVRANK", "other", member(0)}), integer_reply(999));

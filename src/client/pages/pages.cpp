@@ -39,6 +39,12 @@ bool has_unknown_form(const Reading& reading) {
          !reading.contents.value.starts_with(collection::kWhole) && !paged_head_in(reading);
 }
 
+SuspectLevel all_pages(Word id, uint64_t count, int64_t restored_ms = 0) {
+  SuspectLevel level{id, std::vector<uint32_t>(count), restored_ms};
+  std::iota(level.pages.begin(), level.pages.end(), 0);
+  return level;
+}
+
 }  // namespace
 
 // ---- Writes ----
@@ -87,9 +93,7 @@ void Pages::note_change(Bytes name, Bytes before, Bytes after, bool memory_full)
   SuspectLevels dropped;
   for (const collection::Level& level : old->levels) {
     if (next.names(level.id) || !sweeping_.emplace(level.id.low, level.id.high).second) continue;
-    std::vector<uint32_t>& pages =
-        dropped.emplace_back(level.id, std::vector<uint32_t>(level.pages), level.restored_ms).pages;
-    std::iota(pages.begin(), pages.end(), 0);
+    dropped.push_back(all_pages(level.id, level.pages, level.restored_ms));
   }
   if (!dropped.empty()) tasks_.spawn(sweep_soon(std::string(name), std::move(dropped)));
 }
@@ -112,10 +116,17 @@ Task<Cause> Pages::make_copies(collection::LevelCopies& copies, Time deadline) {
   co_return Cause{};
 }
 
+void Pages::release(const collection::LevelCopies& copies) {
+  for (const collection::LevelCopy& copy : copies) {
+    if (copy.id) tasks_.spawn(sweep_soon(copy.target, {all_pages(*copy.id, copy.level.pages)}));
+  }
+}
+
 Task<Cause> Pages::copy_level(collection::LevelCopy& copy, Time deadline) {
   const Word id = host_.new_id();
   Cause cause;
-  for (uint32_t next = 0; next < copy.level.pages && cause.status == TESSERA_OK;) {
+  uint32_t next = 0;
+  while (next < copy.level.pages && cause.status == TESSERA_OK) {
     std::vector<PageId> wanted;
     for (; next + wanted.size() < copy.level.pages && wanted.size() < kCopiedAtOnce;)
       wanted.push_back({copy.level.id, static_cast<uint32_t>(next + wanted.size())});
@@ -133,7 +144,11 @@ Task<Cause> Pages::copy_level(collection::LevelCopy& copy, Time deadline) {
     }
     co_await puts.join();
   }
-  if (cause.status == TESSERA_OK) copy.id = id;
+  if (cause.status == TESSERA_OK) {
+    copy.id = id;
+  } else {
+    tasks_.spawn(sweep_soon(copy.target, {all_pages(id, next)}));
+  }
   TESSERA_PROBE("level copied");
   co_return cause;
 }
@@ -196,8 +211,8 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
   };
   // A power cut must not bring back a head that names them.
   if (std::ranges::all_of(levels, is_needed) || !co_await host_.sync(name)) co_return;
-  bool goes_on = true;
   for (SuspectLevel& level : levels) {
+    bool goes_on = true;  // Otherwise the level stays in the list, as one that is spared does.
     while (goes_on && !is_needed(level) && !level.pages.empty()) {
       const size_t left = level.pages.size() - std::min(kErasedAtOnce, level.pages.size());
       TaskGroup erasures(host_.env);
@@ -220,7 +235,7 @@ Task<bool> Pages::erase(std::string key, std::optional<int64_t> dropped) {
                ? TESSERA_KEEP
                : TESSERA_REMOVE;
   };
-  co_return (co_await host_.update(key, unless_spared, &dropped)).status <= TESSERA_CONFLICT;
+  co_return (co_await host_.update(key, unless_spared, &dropped)).status <= TESSERA_ABSENT;
 }
 
 }  // namespace tessera

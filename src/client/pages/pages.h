@@ -28,6 +28,8 @@ class Pages {
   // The same pair for the copies that a transaction's function has asked for.
   Cause judge_copies(collection::LevelCopies& copies);
   Task<Cause> make_copies(collection::LevelCopies& copies, Time deadline);
+  // Their transaction has surely ended. Those that no head has come to name are deleted.
+  void release(const collection::LevelCopies& copies);
   // A plan would replace one head with another. Either is empty if the key holds no collection.
   void note_change(Bytes name, Bytes before, Bytes after, bool memory_full);
 

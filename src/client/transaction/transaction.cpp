@@ -67,6 +67,7 @@ Task<> Transaction::run() {
   leave_equal_snapshots(cause.status == TESSERA_OK);
   const bool in_doubt = !current_.committed;
   const bool committed = current_.committed == true;
+  if (!in_doubt) host_.engine.pages().release(copies_);
   end_turn();
   standing_.leave();
   watching_.reset();

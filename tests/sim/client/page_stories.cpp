@@ -302,6 +302,7 @@ void a_restore_writes_pages_long_before_their_head(Stage& stage) {
 }
 
 // The transaction stalls between its copy and its commit, for as long as a keeper needs to meet the pages.
+template <bool Commits>
 void a_sweep_meets_the_pages_of_a_rename(Stage& stage) {
   Trader game(stage, small_pages());
   fill(stage, game, 0, 40);
@@ -325,7 +326,7 @@ void a_sweep_meets_the_pages_of_a_rename(Stage& stage) {
     *items[1] = {
         .value = {head.data(), head.size()}, .action = TESSERA_WRITE, .reserved_type = TESSERA_SORTED_SET};
     items[0]->action = TESSERA_REMOVE;
-    return TESSERA_WRITE;
+    return Commits ? TESSERA_WRITE : TESSERA_KEEP;
   };
   const Stage::Pending moved =
       mover.submit(Steps{step(TESSERA_GET, "board"), step(TESSERA_GET, "moved")},
@@ -334,11 +335,14 @@ void a_sweep_meets_the_pages_of_a_rename(Stage& stage) {
   mover.machine.pause();
   stage.world.run_for(17s);
   mover.machine.resume();
-  expect(stage.finish(moved).status == TESSERA_OK, "the rename succeeds");
-  expect(text_of(ask(game, {"zrange", "0", "-1"}, "moved")).ends_with("m38;m39;"), "it has its pages");
-  game.call(step(TESSERA_DELETE, "moved"));
+  expect(stage.finish(moved).status == (Commits ? TESSERA_OK : TESSERA_CONFLICT), "the rename ends");
   stage.world.run_for(1s);
-  expect(Auditor(stage).lister.scan("moved").empty(), "a delete frees them at once");
+  if (Commits) {
+    expect(text_of(ask(game, {"zrange", "0", "-1"}, "moved")).ends_with("m38;m39;"), "it has its pages");
+    game.call(step(TESSERA_DELETE, "moved"));
+  }
+  stage.world.run_for(1s);
+  expect(Auditor(stage).lister.scan("moved").empty(), "copies that are not needed go at once");
 }
 
 // ---- The archive, and a full cluster ----
@@ -422,9 +426,10 @@ std::vector<Story> page_stories() {
        kRoomy,
        {"sweep_takes_restored_pages"}},
       {"ASweepMeetsThePagesOfARename",
-       a_sweep_meets_the_pages_of_a_rename,
+       a_sweep_meets_the_pages_of_a_rename<true>,
        kRoomy,
        {"copies_are_not_spared"}},
+      {"ARefusedRenameFreesItsCopies", a_sweep_meets_the_pages_of_a_rename<false>, kRoomy},
       {"TheArchiveAlwaysHasAHeadsPages",
        the_archive_always_has_a_heads_pages,
        two_groups,
