@@ -41,6 +41,8 @@ At twice the last row's rate, two runs paused for 6.7 and 4.5 s. Requests then f
 
 With 75 MB of large values in the log and links of 100 Mbit/s, `busy-keeper-yields-in-a-failover` serves again after 0.2 s, against 7.7.
 
+`benchmarks/index_growth.py --keys 20000000 -- --memory 4GiB` ran once. Its longest waits were 189 ms at the home's death and 94 in a move. That is an eighth of the size of `full-size-shard-waits`, which stays open.
+
 | change | its own gain |
 |---|---|
 | Hollow chunks | All of the lost standby's. |
@@ -60,6 +62,7 @@ With 75 MB of large values in the log and links of 100 Mbit/s, `busy-keeper-yiel
 
 - **A second try planned again.** A keeper that had lost touch no longer knew what the old home had, and so left nothing behind, but it still skipped the chunks that the first try had. The standby got entries with no bytes. One seed in about 1,500 showed it, and a try now keeps its plan.
 - **A damaged hollow entry was repaired as a filled one,** from the home's. I had seen that and thought that it needed a second crash. An independent test showed that one is enough. Such an entry is now "perhaps hollow".
+  **One case is left.** If the home then crashes and the retired copy wakes, the shard stops with an unreadable log, although that copy has the chunk. Level 4 survives this. It takes that damage and two servers out, and gives no wrong answer.
 - Every later failover first filled the hollow chunks, and then gave them again. On a starved machine that took 5.7 s of a pause. Only a revival fills them now.
 - Clients first had a rule to wait for damage in a hollow chunk. They already wait 3 s for any damage.
 
