@@ -57,7 +57,8 @@ These are thousands a second at a million entries, with 50 connections and two g
 
 **So the goals of twice Valkey with pipelines, and level without, are missed.** The prototype ran a batch of commands in one update and kept its head decoded, and had no gateway's rules to pass. That is the next thing to try. The p99 of lone `ZINCRBY`s was 3.8 ms in one run, and 7.8 and 8.2 in two before the last change.
 
-A hash of 10,000 rooms through eight gateways took 9,900 to 11,900 writes a second in four runs, with a p99 of 38 to 57 ms. A hash of ten fields took 14,600, so the writers' turns are the limit. Twelve new Python clients' first ranks among 30 million members took 0.87 to 3.0 ms, with a median of 1.4. That board took 1.3 GiB. While it was filled with a cache of 256 MiB, one `ZADD` of 4,000 members at ten million was refused for its pages, so the rest had 6 GB. Ten million pops were not run.
+A hash of 10,000 rooms through eight gateways took 9,900 to 11,900 writes a second in four runs, with a p99 of 38 to 57 ms. A hash of ten fields took 14,600, so the writers' turns are the limit. Twelve new Python clients' first ranks among 30 million members took 0.87 to 3.0 ms, with a median of 1.4. That board took 1.3 GiB. While it was filled with a cache of 256 MiB, one `ZADD` of 4,000 members at ten million was refused for its pages, so the rest had 6 GB.
+A queue of a million took ten rounds of a million pushes and a million pops, pipelined through one gateway thread. Pops ran at 73 to 122 thousand a second: 86 in the first round, 116 in the ninth and 73 in the tenth, on a machine whose load varied. It ended at 99 MiB.
 
 ## What an independent test found
 
