@@ -79,7 +79,9 @@ These are single runs of 220 clients on 32 cores, 18 of them the clients', with 
 | A new epoch, and the machine's first run | 8.1 to 10.1 | 138 | 140,000 and 87,000 |
 | The same epoch, not prefaulted | 7.4 to 8.2 | 8.9 | 0 and 24,000 |
 
-A client makes a new route when the log's size changes, as it already did when a copy's server got another address, so one tick's puts still wait for a chunk.
+A client makes a new route when the log's size changes, as it already did when a copy's server got another address, so one tick's puts still wait for a chunk. With the three commits, 260 to 280 clients and no prefaulting, that second had 11 to 15 ms, and 40 to 58 at a load that was not held.
+
+700 seeds passed on a build whose logs grow after three samples and shrink after twelve. A log grew within its epoch in 300 of them, where 18 of 400 usual seeds reach that.
 
 | it meets | what holds, and where |
 |---|---|
