@@ -355,6 +355,9 @@ TEST_F(Jobs, ANewStandbyIsCompleteOnlyOnceItHasEverySlotWithoutItsClaims) {
   }
   EXPECT_EQ(slots_of(owner.view().copies.back()), unclaimed);
   ASSERT_TRUE(cluster.run(checkpointer.copy_more(freeing)));
+  // No failover has given this copy the put's chunk, so that took a step too.
+  EXPECT_FALSE(owner.view().copies.back().complete);
+  ASSERT_TRUE(cluster.run(checkpointer.copy_more(freeing)));
   EXPECT_TRUE(owner.view().copies.back().complete);
   EXPECT_FALSE(checkpointer.copy_due());
 }
