@@ -163,6 +163,7 @@ TEST(Simulator, ReachesEveryProbe) {
   };
   const std::vector<Story> all = stories();
   strike_reached({.last_seed = all.size(), .play = [&](uint64_t number) { play(all[number - 1], 1); }});
+  for (const std::string_view probe : missed) fmt::print("No story reaches '{}'.\n", probe);
   constexpr uint64_t kSeedsAtOnce = 40;
   for (uint64_t seed = 0; seed < 2000 && !missed.empty(); seed += kSeedsAtOnce)
     strike_reached({.first_seed = seed + 1, .last_seed = seed + kSeedsAtOnce});

@@ -379,6 +379,18 @@ void the_archive_always_has_a_heads_pages(Stage& stage) {
   expect(!collection::is_paged(game.get("board:new")), "an archived collection does not begin to have pages");
 }
 
+// No two of the writes fit in a head, and each comes before a merge has made room for it.
+void a_burst_waits_for_room_in_its_head(Stage& stage) {
+  const std::string value(150 * kKiB, 'v');
+  ClientSettings settings = small_pages();
+  settings.page_bytes = 16 * kKiB;
+  Trader game(stage, settings);
+  stage.must_reach("write waited for room in its head");
+  for (const std::string name : {"a", "b", "c"})
+    text_of(ask(game, {"hset", name + "1", value, name + "2", value, name + "3", value, name + "4", value}));
+  expect(text_of(ask(game, {"hvals"})) == std::string(12 * value.size(), 'v'), "the hash has all its values");
+}
+
 void a_full_cluster_takes_removals(Stage& stage) {
   Trader game(stage, small_pages());
   fill(stage, game, 0, 60);
@@ -406,6 +418,12 @@ std::vector<Story> page_stories() {
   two_groups.groups = two_groups.shards = 2;
   Stage::Cast small = kRoomy;
   small.region_bytes = 2 * kMiB;
+  Stage::Cast large = kRoomy;
+  large.log_bytes = 16 * kMiB;
+  large.log_unit_bytes = 64 * kKiB;
+  large.max_value_bytes = 2 * kMiB;
+  large.extent_bytes = 4 * kMiB;
+  large.region_bytes = 192 * kMiB;
   return {
       {"APagedHashAnswersAsAWholeOne", pages_answer_as_a_whole_head_does<TESSERA_HASH>, kRoomy},
       {"APagedSetAnswersAsAWholeOne", pages_answer_as_a_whole_head_does<TESSERA_SET>, kRoomy},
@@ -434,6 +452,7 @@ std::vector<Story> page_stories() {
        the_archive_always_has_a_heads_pages,
        two_groups,
        {"pages_skip_the_archive"}},
+      {"ABurstWaitsForRoomInItsHead", a_burst_waits_for_room_in_its_head, large},
       {"AFullClusterTakesRemovalsFromPages", a_full_cluster_takes_removals, small},
   };
 }
