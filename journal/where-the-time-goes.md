@@ -116,3 +116,33 @@ In that build keepers with long round trips folded more at a time, which may hav
 
 **The question.** What is the top rate of 1,800 encrypted clients on 40 servers, and what binds it? At 70% of it, is the p99 normal within 10 s when a home is destroyed, another is cut off, and a keeper dies, and is a recorded history right through all three?
 The changes to failovers and rebuilds were made on shaped links of one machine, which cannot carry that many clients.
+
+The build was `144801ad`, without link-time optimisation, and each figure is one run. Four groups at 8+1 had 80 shards, logs of 128 MiB, `--link-mbit 2000`, 13 keepers and 18 million placed keys. Each of 45 machines ran 40 clients.
+**These machines were slower than the earlier ones,** so the rates do not compare. The servers' links sent 0.6 to 2.9 Gbit/s in `iperf3`, 59 together, and the hosts took a sixth of the median server's time. No answer was wrong, and no write was lost.
+
+The load by 180 clients finished on half of the machines after 20 s, on 90% after 23 and on the last after 27, against a limit of 6 s for the keepers' links. The hosts took 31 to 50% of the last three. Servers were 65% idle, and a byte waited 25 ms to leave one.
+
+| offered, millions | done | writes among them | median, ms | p99 of gets and writes, ms | servers: Tessera, stolen, idle, % | clients: the same | a server sends, Gbit/s | a byte waits to leave a server: median, worst, ms | failed or unknown |
+|---|---|---|---|---|---|---|---|---|---|
+| 6 | 5.7 | 14% | 27 | 403, 864 | 6, 20, 51 | 33, 8, 25 | 1.2 | 26, 111 | 0 |
+| 10 | 8.2 | 13% | 57 | 524, 1,778 | 7, 17, 52 | 39, 11, 14 | 1.7 | 34, 265 | 473 |
+| 35 | **12.8** | 12% | 155 | 491, 1,812 | 7, 19, 52 | 42, 14, 6 | 2.4 | 44, 318 | 14,484 |
+
+**The top rate was 12.8 million, and only with most requests refused.** The servers then sent more than in `iperf3`, so that gives no limit, and the clients' machines had no idle time left. Their tunnels took about as much of it as Tessera.
+The tail is the starved machines' again: the worst client machine's median was ten to twenty times the usual one at the lower rates.
+
+**Derived, and not run:** that is 133,000 operations a second for each Gbit/s that servers send, and 535,000 for each of their cores. So 35 million need 260 Gbit/s, which is 40 servers with links of 10 Gbit/s two thirds used, about 65 cores of servers, 12 of keepers and 210 of clients.
+
+Three faults then came under 9 million offered, of which 7.9 were done. Before them the median machine's p99 was 350 ms.
+
+| fault | the four shards' pauses, s | the median machine's p99, ms | the repair |
+|---|---|---|---|
+| A home's machine is destroyed. | 0.6, 0.6, 1.7, 2.4 | 2,500 at worst. From the sixth second it was about 520. | The last shard had its blocks after 92 s. |
+| 88 s later, another is cut off for 25 s. | 2.0, 2.0, 2.1, 3.4 | 3,600 at worst, and then **about 1,200 for the rest of the run** | Moving its shards back took 80 s, with pauses of up to **5.1 s.** |
+| 85 s after that, a keeper loses power. | None | No change | |
+
+So a failover's pause is well under the 7.7 and 11.6 s of the last machines, but **the p99 was not normal within 10 s of the cut.** It had begun to rise 4 s before, and no run of that length without faults was made, so the hosts may be to blame in part.
+The faults were timed in advance, and the later two came shortly before the cluster was whole again. Of 1.9 billion operations, 4,271 failed and 676 were unknown, and the longest took 10.6 s.
+A history of 698,566 operations, recorded through all three, passed `tessera chaos check`. It had 9,428 unavailable and 1,482 unknown.
+
+What is left: a planned change of home still copies the whole log, rebuilds are slow beside a load, and the links of a crashed server's heirs fill.
