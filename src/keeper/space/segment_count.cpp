@@ -33,7 +33,8 @@ Task<bool> SegmentTable::resume_count() {
     if (this->counted() && sealed_in_epoch_ != owner_.view().epoch) save_census();
     co_return true;
   }
-  // A home that was a standby until lately has a census too.
+  // Without the home's, the loss of a standby could leave no estimate until the index had been copied and
+  // counted. Until there is one, garbage is neither cleaned nor lent room, and so it can stop folding.
   std::optional<LoadedCensus> loaded;
   for (const Copy* copy : {counted, &owner_.home()}) {
     if (copy == nullptr || loaded) continue;
@@ -129,6 +130,8 @@ void SegmentTable::save_census() {
   TESSERA_CHECK(kWordBytes + stored.rest.size() <= owner_.layout().census_bytes(),
                 "the census outgrows its room");
   write_census(*copy, kWordBytes, stored.rest);
+  if (!TESSERA_MUTANT(census_only_on_the_standby))
+    write_census(owner_.home(), kWordBytes, encode_census(census, owner_.home().salt).rest);
   if (!counted()) return;
   write_census(*copy, 0, bytes_of(stored.seal));
   sealed_in_epoch_ = census.epoch;

@@ -145,6 +145,23 @@ void a_new_keeper_takes_up_the_census(Stage& stage) {
          "the new keeper knows what the old one did");
 }
 
+// To copy a large index and then count it takes minutes, for which a well-filled shard would fold nothing.
+void a_new_keeper_has_an_estimate_without_a_standby(Stage& stage) {
+  constexpr uint64_t kKeys = 30;
+  ClientProcess& client = stage.client();
+  for (uint64_t key = 0; key < kKeys; ++key) stage.put(client, item(key), std::string(300, 'v'));
+  stage.until_folded();
+  stage.world.run_for(1s);
+  const RegionOffset at = Directory(stage.view().geometry()).report(ShardId{0});
+  const auto report = [&] { return load<Report>(&stage.home().region()[at]); };
+  expect(report().counted != 0, "the first keeper has counted");
+  stage.standby().kill();
+  stage.replace_keeper();
+  stage.await("the new keeper reports before it has counted", [&] { return report().counted == 0; });
+  expect(report().keys == kKeys, "it has the old one's figures meanwhile");
+  stage.await_whole();
+}
+
 void folding_goes_on_beside_a_slow_rebuild(Stage& stage) {
   ClientProcess& client = stage.client();
   for (int key = 0; key < 600; ++key) stage.put(client, item(key), std::string(550, 'v'));
@@ -495,6 +512,10 @@ std::vector<Story> scheduler_stories() {
         .extent_bytes = 16 * kKiB},
        {}},
       {"ANewKeeperTakesUpTheCensus", a_new_keeper_takes_up_the_census, {}, {}},
+      {"ANewKeeperHasAnEstimateWithoutAStandby",
+       a_new_keeper_has_an_estimate_without_a_standby,
+       {.slots = 512},
+       {"census_only_on_the_standby"}},
       {"FoldingGoesOnBesideASlowRebuild",
        folding_goes_on_beside_a_slow_rebuild,
        {.fold_age_ms = 1, .slots = 2048, .max_segments = 256},
