@@ -18,6 +18,8 @@ constexpr uint64_t kUsualRehashSlots = 1 << 20;
 constexpr uint64_t kViewBytesPerPart = 256;
 // A rehash reads at most so many times the slots that it may make.
 constexpr uint64_t kMostShrinkage = 4;
+// If there is memory, a rehash leaves at most this share of its new parts unused.
+constexpr uint64_t kUnusedOneIn = 8;
 
 void give_latches(IndexPart& part, uint64_t scale) {
   part.latches = static_cast<uint32_t>(std::max<uint64_t>(part.live_slots() * latches_for(scale) / scale, 1));
@@ -133,12 +135,23 @@ RehashPlan plan_doubling(const IndexMap::Part& part, uint64_t scale) {
   return {part.begin, part.end, made.scale(), {made}, true};
 }
 
+// A rehash takes whole tables, so it may leave the room of one unused, or else most of a part. Where tables
+// grow manyfold, that would be much of the index, and every berth of the group would be as much larger.
+uint64_t most_parts_at_once(const Geometry& geometry, const IndexPart& first, uint64_t scale) {
+  const PartSize size(geometry, scale);
+  if (geometry.part_slots != 0) return size.most_at_once;
+  const uint64_t grown_table = scale * first.width / kPositions;
+  return std::max(size.most_at_once,
+                  std::min(divide_up(kUnusedOneIn * grown_table, size.slots), kUnusedOneIn));
+}
+
 // Takes as many tables as the new parts hold, and at least one.
 RehashPlan plan_from(const View& view, const IndexMap& index, const IndexMap::Part& first,
                      const RehashGoal& goal) {
   const Geometry& geometry = view.geometry();
   const PartSize size(geometry, goal.scale);
-  const uint64_t parts = std::clamp<uint64_t>(goal.most_parts, 1, size.most_at_once);
+  const uint64_t parts =
+      std::clamp<uint64_t>(goal.most_parts, 1, most_parts_at_once(geometry, first, goal.scale));
   const bool may_read_all = index.slots() <= kMostShrinkage * parts * size.slots;
   const uint64_t scale = may_read_all ? goal.scale : std::max(goal.scale, first.scale() / kMostShrinkage);
   const uint64_t span = parts * PartSize(geometry, scale).slots * kPositions / scale;

@@ -79,6 +79,20 @@ TEST(RehashPlan, SweepsLeaveASoundIndexOfAboutTheSizeThatWasAskedFor) {
   }
 }
 
+TEST(RehashPlan, AnIndexThatGrowsManyfoldInOneSweepFillsItsExtents) {
+  for (const uint64_t server_bytes : {3 * kGiB, 16 * kGiB, 30 * kGiB}) {
+    for (const uint64_t factor : {3, 7, 11, 17, 24, 35}) {
+      View view{.spec = {.geometry = plan_geometry(8, 1, 40, 4, server_bytes, 80)}};
+      lay_out_as_created(view);
+      const RehashGoal goal{.kind = Kind::kGrow, .scale = factor * view.slots(), .most_parts = 16};
+      while (const auto plan = plan_rehash(view, goal)) carry_out(*plan, view);
+      expect_sound(view);
+      const uint64_t least = divide_up(goal.scale, slots_that_fit(view.geometry().extent_bytes, goal.scale));
+      EXPECT_LE(CopyLayout(view).index().extents(), (least * 8 / 7) + 1) << server_bytes << ' ' << factor;
+    }
+  }
+}
+
 TEST(RehashPlan, ASweepReachesBothHalvesOfASmallIndexThatIsToSplit) {
   View view{.spec = {.geometry = plan_geometry(4, 1, 6, 1, kGiB, 1), .shard_groups = {0, 0}}};
   view.spec.geometry.first_index_slots = 4096;
