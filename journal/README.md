@@ -78,6 +78,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [The index in parts](index-in-parts.md)
 - [Bulk loads](bulk-loads.md)
 - [Rehearsing five billion keys](rehearsing-five-billion.md)
+- [Three faults at four and a half billion keys](three-faults-at-size.md)
 - [Logs that change size](log-sizes.md)
 - [Placed keys, and shards that split](splits.md)
 
