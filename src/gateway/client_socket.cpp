@@ -20,13 +20,13 @@ tcp_info info_of(int socket) {
 }  // namespace
 
 ClientSocket::ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls,
-                           StreamEvents& events)
+                           StreamEvents& events, CloseWatch::Own& close_watch)
     : fd_(socket.get()) {
   if (tls == nullptr) {
     stream_ = loop.adopt(std::move(socket), events);
     return;
   }
-  std::unique_ptr<TlsStream> encrypted = tls->adopt(loop, std::move(socket), events);
+  std::unique_ptr<TlsStream> encrypted = tls->adopt(loop, std::move(socket), events, close_watch);
   tls_ = encrypted.get();
   stream_ = std::move(encrypted);
 }

@@ -26,7 +26,8 @@ class ClientSocket {
   };
 
   // With `tls`, every count of bytes but a Transfer's is of encrypted ones, from the first reply on.
-  ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls, StreamEvents& events);
+  ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls, StreamEvents& events,
+               CloseWatch::Own& close_watch);
 
   Transfer receive(MutableBytes into) { return stream_->receive(into); }
   // If `withheld`, the last byte counts as sent, but leaves only with the next send() or release().

@@ -77,14 +77,13 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       slow_(loop, [this] { doubt_slow_writes(); }),
       window_(session_, wake_),
       read_bytes_(kLeastReadBytes),
+      close_watch_(shared.closes, socket.get(), id),
       socket_(std::in_place, loop, std::move(socket), shared.settings.tls.get(),
-              static_cast<StreamEvents&>(*this)),
+              static_cast<StreamEvents&>(*this), close_watch_),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
 
 // Writes may be waiting for a close that it has not read.
-Connection::~Connection() {
-  if (!has_noted_close_) session_.shared.closes.forget(socket_->descriptor(), session_.id);
-}
+Connection::~Connection() { close_watch_.forget(); }
 
 Guarded::View Connection::view() {
   return {
@@ -130,12 +129,27 @@ void Connection::end_turn() {
   if (jobs_.empty() || !ledger_.is_writes_turn()) ledger_.end_turn();
 }
 
+// Others wait for a connection that is being read until it has come to the end of its input.
+void Connection::look_for_close() {
+  if (end_of_input_ || has_noted_close_) return note_close();
+  if (close_watch_.is_blind()) on_abandoned();
+  if (reading_ || !close_watch_.is_awaited()) return;
+  if (!session_.shared.settings.tls || socket_->state().closed) return note_close();
+  if (!close_watch_.is_awaited()) return;  // It has read ahead, and found no close.
+  doubt_writes_since_arrival();
+  close_watch_.go_blind();
+}
+
 // It refuses nothing, so it need not wait for the guard's judgement.
 void Connection::note_close() {
   if (std::exchange(has_noted_close_, true)) return on_abandoned();
+  doubt_writes_since_arrival();
+  close_watch_.forget();
+}
+
+void Connection::doubt_writes_since_arrival() {
   const Time at = now();
   ledger_.doubt_writes(Doubt::kLeft, at - socket_->since_received());
-  session_.shared.closes.forget(socket_->descriptor(), session_.id);
 }
 
 void Connection::doubt_writes_if_resendable() {
@@ -213,8 +227,7 @@ void Connection::pump() {
   look_for_short_pause();
   start_commands();
   run_.note_pipeline(is_next_ && ledger_.is_writes_turn());
-  if (end_of_input_ || has_noted_close_ || (!reading_ && session_.shared.closes.has_found(session_.id)))
-    note_close();
+  look_for_close();
   doubt_write_if_read_late();
   if (end_of_input_ || session_.quitting || is_hurried()) session_.blocker.give_up();
   if (!slow_.armed() && (!idle() || is_next_) && !session_.blocker.is_waiting()) slow_.after(Turn::kPatience);

@@ -38,7 +38,9 @@ class Connection final : StreamEvents, Guarded {
   void doubt_write_if_read_late();
   // For when the command that was being started has ended, or has given the library all of its keys.
   void end_turn();
+  void look_for_close();
   void note_close();
+  void doubt_writes_since_arrival();
   void see_if_client_waits();
   void end_sending();
   void pump();
@@ -106,6 +108,7 @@ class Connection final : StreamEvents, Guarded {
   size_t read_bytes_;
   std::string lone_text_;  // The reply to a command that runs alone.
   Reply lone_reply_{lone_text_, Protocol::kResp2};
+  CloseWatch::Own close_watch_;
   std::optional<ClientSocket> socket_;  // Nothing once it is broken.
   Guard guard_;
 

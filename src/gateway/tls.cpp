@@ -12,8 +12,10 @@ constexpr size_t kMostAheadBytes = 32 * kKiB;
 
 class OpenSslStream final : public TlsStream, StreamEvents {
  public:
-  OpenSslStream(SSL_CTX* context, net::Loop& loop, net::Descriptor socket, StreamEvents& events)
+  OpenSslStream(SSL_CTX* context, net::Loop& loop, net::Descriptor socket, StreamEvents& events,
+                CloseWatch::Own& close_watch)
       : events_(events),
+        close_watch_(close_watch),
         socket_(loop.adopt(std::move(socket), *this)),
         unpolled_(loop, [this] { on_readable(); }),
         ssl_(SSL_new(context), SSL_free) {
@@ -68,6 +70,8 @@ class OpenSslStream final : public TlsStream, StreamEvents {
  private:
   // OpenSSL reads no further than the record that it opens, so epoll knows of all but that one's rest.
   size_t decrypt(MutableBytes into) {
+    if (into.empty() || has_ended_) return 0;
+    close_watch_.before_decrypting();
     size_t got = 0;
     for (size_t count = 0; got < into.size() && !has_ended_; got += count) {
       ERR_clear_error();
@@ -75,6 +79,7 @@ class OpenSslStream final : public TlsStream, StreamEvents {
       if (has_failed()) has_ended_ = true;
       break;
     }
+    if (!has_ended_) close_watch_.note_still_open(received_bytes_, got < into.size());
     return got;
   }
 
@@ -82,6 +87,7 @@ class OpenSslStream final : public TlsStream, StreamEvents {
   static int read(BIO* bio, char* into, size_t room, size_t* count) {
     auto& self = *static_cast<OpenSslStream*>(BIO_get_data(bio));
     const Transfer got = self.socket_->receive({into, room});
+    self.received_bytes_ += got.bytes;
     self.has_ended_ |= got.error != StreamError::kNone;
     BIO_clear_retry_flags(bio);
     if (got.bytes == 0) BIO_set_retry_read(bio);
@@ -135,10 +141,12 @@ class OpenSslStream final : public TlsStream, StreamEvents {
   }
 
   StreamEvents& events_;
+  CloseWatch::Own& close_watch_;
   std::unique_ptr<Stream> socket_;
   Timer unpolled_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::string ahead_;  // What has_ended() has decrypted.
+  uint64_t received_bytes_ = 0;
   uint64_t handshake_bytes_ = 0;
   uint64_t record_bytes_ = 0;
   bool has_replied_ = false;
@@ -176,9 +184,9 @@ TlsIdentity::TlsIdentity(const std::string& cert_file, const std::string& key_fi
           "cannot read that certificate's key, in PEM with no passphrase, from '" + key_file + "'");
 }
 
-std::unique_ptr<TlsStream> TlsIdentity::adopt(net::Loop& loop, net::Descriptor socket,
-                                              StreamEvents& events) const {
-  return std::make_unique<OpenSslStream>(context_.get(), loop, std::move(socket), events);
+std::unique_ptr<TlsStream> TlsIdentity::adopt(net::Loop& loop, net::Descriptor socket, StreamEvents& events,
+                                              CloseWatch::Own& close_watch) const {
+  return std::make_unique<OpenSslStream>(context_.get(), loop, std::move(socket), events, close_watch);
 }
 
 }  // namespace tessera::gateway

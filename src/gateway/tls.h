@@ -1,6 +1,7 @@
 // TLS with a certificate, for the gateway's clients.
 #pragma once
 
+#include "gateway/execute/close_watch.h"
 #include "net/loop.h"
 
 struct ssl_ctx_st;
@@ -28,7 +29,8 @@ class TlsIdentity {
   TlsIdentity(const std::string& cert_file, const std::string& key_file);
 
   // Any thread may call this.
-  std::unique_ptr<TlsStream> adopt(net::Loop& loop, net::Descriptor socket, StreamEvents& events) const;
+  std::unique_ptr<TlsStream> adopt(net::Loop& loop, net::Descriptor socket, StreamEvents& events,
+                                   CloseWatch::Own& close_watch) const;
 
  private:
   std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;

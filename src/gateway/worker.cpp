@@ -28,7 +28,8 @@ void Worker::await_store(std::chrono::steady_clock::time_point deadline) {
 void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
-  shared_.closes.watch(socket.get(), id);
+  shared_.closes.watch(socket.get(), id,
+                       shared_.settings.tls ? CloseWatch::Sign::kAnyInput : CloseWatch::Sign::kEndOfStream);
   loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
     connections_.try_emplace(id, loop_, std::move(*held), *backend_, interpreter_, shared_, id, caught_up_at_,
                              [this, id] {

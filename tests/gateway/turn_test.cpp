@@ -43,7 +43,7 @@ TEST_F(Turns, LoadLetsNoWritePassASlowOne) {
 TEST_F(Turns, NoWriteWaitsForTheCloseOfAConnectionThatHasEnded) {
   std::array<int, 2> ends{};
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), 0);
-  shared.closes.watch(ends[0], 1);
+  shared.closes.watch(ends[0], 1, CloseWatch::Sign::kEndOfStream);
   Interpreter interpreter{shared.memory};
   const Time caught_up_at;
   Turn later(backend, shared, 2);
