@@ -42,7 +42,25 @@ At first each thread published through its own client. The worst figure was then
 
 The hop costs a lone message about 0.04 ms. A slow script on the writing thread now holds up other threads' messages too. Listening stays on each connection's own thread.
 
-With 1,000 channels the profile is flat: copies take 10%, and nothing else over 5%. [The manual](../docs/channels.md#speed) has the figures beside Valkey.
+With 1,000 channels the profile is flat: copies take 10%, and nothing else over 5%.
+
+## Beside Valkey
+
+These are three runs of `benchmarks/channels.sh --threads 2`, with two gateways, six servers and the load on three cores of a busy machine. Valkey 9.1 has no replica. Messages have 100 bytes unless stated, and rates are thousands a second.
+
+| publishers × pipeline | channels, subscribers | rate | p99, ms | Valkey's rate | its p99, ms |
+|---|---|---|---|---|---|
+| 1 × 1 | 1, 1 | set to 0.2 | 1.2 to 2.5 | the same | 0.3 |
+| 8 × 1 | 1, 2 | set to 1 | 1.7 to 3.3 | the same | 0.2 |
+| 8 × 1 | 100, 2 | set to 5 | 4.1 to 5.0 | the same | 0.2 to 0.4 |
+| 32 × 1 | 1, 1 | 18 to 25 | 6 to 7 | 79 to 84 | 1.0 to 1.1 |
+| 8 × 128 | 1, 1 | 319 to 349 | 14 | 468 to 598 | 700 to 730 |
+| 8 × 128 | 1,000, 1 | 124 to 146 | 35 to 45 | 431 to 545 | 570 to 670 |
+| 1 × 16 | 1, 100 | 31 to 46 | 450 to 520 | 11 to 12 | 3.0 to 3.3 |
+| 2 × 1, 100 kB | 1, 1 | 1.0 to 1.2 | 8 | 11 to 12 | 0.5 to 0.7 |
+
+Delays of hundreds of milliseconds are publishers that outrun their subscribers. The target of a p99 under 3 ms is **missed** from about 1,000 lone messages a second, and that of 200,000 a second is met only with few channels.
+In `benchmarks/idle_gateways.py 60`, sixty gateways of one thread with silent subscribers cost the servers 0.12 cores in all. Each further thread that has subscribers polls too.
 
 ## What went wrong
 
