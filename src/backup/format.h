@@ -1,4 +1,4 @@
-// The bytes of a backup file, as docs/backup.md describes them.
+// The bytes of a backup file, as docs/formats.md describes them.
 #pragma once
 
 #include <array>
