@@ -19,6 +19,14 @@ struct Story {
   std::string_view open_bug;  // How a known issue fails it, in one of its first 200 seeds. Nothing else may.
 };
 
+// A batch's puts share no latch, and need no second chunk.
+inline constexpr Stage::Cast kRoomForBatches{.slots = 2048,
+                                             .log_bytes = 64 * kKiB,
+                                             .log_unit_bytes = 4096,
+                                             .extent_bytes = 64 * kKiB,
+                                             .region_bytes = 2 * kMiB,
+                                             .batches = true};
+
 // Writers that race, stall and lose their connections.
 std::vector<Story> write_stories();
 // Plain puts that do without a claim.

@@ -323,14 +323,7 @@ Story in_batches(const std::vector<Story>& stories, const std::string& name,
 std::vector<Story> batch_stories() {
   constexpr Stage::Cast kCast{.fold_age_ms = 60'000, .batches = true};
   constexpr Stage::Cast kOneBucket{.fold_age_ms = 60'000, .slots = 8, .batches = true};
-  // Its puts share no latch, and need no second chunk.
-  constexpr Stage::Cast kRoomy{.slots = 2048,
-                               .log_bytes = 64 * kKiB,
-                               .log_unit_bytes = 4096,
-                               .extent_bytes = 64 * kKiB,
-                               .region_bytes = 2 * kMiB,
-                               .batches = true};
-  Stage::Cast no_lease = kRoomy;
+  Stage::Cast no_lease = kRoomForBatches;
   no_lease.lease_ms = 0;
   // It ends while a latch still counts as fresh.
   constexpr Stage::Cast kQuickFailover{.lease_ms = 5, .batches = true};
@@ -339,7 +332,7 @@ std::vector<Story> batch_stories() {
       {"ABatchMeetsAnothersRecord", a_batch_meets_anothers_record, kOneBucket, {"batch_ignores_key"}},
       {"ABatchMeetsAnIntent", a_batch_meets_an_intent, kCast, {"batch_ignores_guards"}},
       {"ABatchOfGetsOutlastsItsDeadline", a_batch_of_gets_outlasts_its_deadline, kCast},
-      {"AGamesWritesStayInTheirBatches", a_games_writes_stay_in_their_batches, kRoomy},
+      {"AGamesWritesStayInTheirBatches", a_games_writes_stay_in_their_batches, kRoomForBatches},
       {"AGamesWritesStayInTheirBatchesWithNoLease", a_games_writes_stay_in_their_batches, no_lease},
       {"ABatchsClaimIsStale", a_batchs_claim_is_stale, kCast, {"batch_assumes_its_claim"}},
       {"AMatchIsSavedByItsVersion", a_match_is_saved_by_its_version, kCast},

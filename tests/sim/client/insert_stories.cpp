@@ -105,17 +105,11 @@ void the_home_dies_before_a_batchs_claim(Stage& stage) {
 }  // namespace
 
 std::vector<Story> insert_stories() {
-  constexpr Stage::Cast kRoomy{.slots = 2048,
-                               .log_bytes = 64 * kKiB,
-                               .log_unit_bytes = 4096,
-                               .extent_bytes = 64 * kKiB,
-                               .region_bytes = 2 * kMiB,
-                               .batches = true};
-  Stage::Cast one_bucket = kRoomy;
+  Stage::Cast one_bucket = kRoomForBatches;
   one_bucket.slots = 8;
   one_bucket.fold_age_ms = 60'000;
   return {
-      {"ALoadStaysInItsBatches", a_load_stays_in_its_batches, kRoomy},
+      {"ALoadStaysInItsBatches", a_load_stays_in_its_batches, kRoomForBatches},
       {"ABatchInsertsAKeyThatHasComeSince",
        a_batch_inserts_a_key_that_has_come_since,
        one_bucket,
@@ -124,8 +118,8 @@ std::vector<Story> insert_stories() {
        a_batch_claims_a_slot_that_another_key_has_taken,
        one_bucket,
        {"batch_assumes_its_claim"}},
-      {"ABatchedInsertExpiresBehindItsClaim", a_batched_insert_expires_behind_its_claim, kRoomy},
-      {"TheHomeDiesBeforeABatchsClaim", the_home_dies_before_a_batchs_claim, kRoomy},
+      {"ABatchedInsertExpiresBehindItsClaim", a_batched_insert_expires_behind_its_claim, kRoomForBatches},
+      {"TheHomeDiesBeforeABatchsClaim", the_home_dies_before_a_batchs_claim, kRoomForBatches},
   };
 }
 

@@ -381,8 +381,13 @@ void a_frame_lies_beyond_the_heirs_fill(Stage& stage) {
   stage.expect_value("sword", kSharp);
 }
 
-// The first try gives the new standby a record that only the home has, and the second replays without it.
-void a_second_try_has_another_source(Stage& stage) {
+struct StoppedPut {
+  ClientProcess& smith;
+  std::string log;  // The standby's, from before the put, as are the fills.
+  std::string fills;
+};
+
+StoppedPut stop_a_put_behind_its_record(Stage& stage) {
   ClientProcess& smith = stage.client("shield");
   stage.put(smith, "sword", "blunt");
   stage.world.run_for(1ms);
@@ -392,15 +397,10 @@ void a_second_try_has_another_source(Stage& stage) {
   stage.until_probe("logged");
   stage.hold(smith, stage.home());
   smith.machine.pause();
-  copy_frames(stage, 1, 0);
-  overwrite(stage, log_of(stage, 1), log);
-  overwrite(stage, fills_of(stage, 1), fills);
-  ServerProcess& paused = stage.standby();
-  paused.machine.pause();
-  stage.until_probe("log given");
-  for (const ServerProcess* other : stage.bystanders()) stage.network.reset_connections(other->machine);
-  stage.home().kill();
-  paused.machine.resume();
+  return {smith, log, fills};
+}
+
+void expect_blunt_through_two_failovers(Stage& stage, ClientProcess& smith) {
   stage.until_failover();
   smith.kill();
   stage.expect_value("sword", "blunt");
@@ -410,17 +410,24 @@ void a_second_try_has_another_source(Stage& stage) {
   stage.expect_value("sword", "blunt");
 }
 
+// The first try gives the new standby a record that only the home has, and the second replays without it.
+void a_second_try_has_another_source(Stage& stage) {
+  const auto [smith, log, fills] = stop_a_put_behind_its_record(stage);
+  copy_frames(stage, 1, 0);
+  overwrite(stage, log_of(stage, 1), log);
+  overwrite(stage, fills_of(stage, 1), fills);
+  ServerProcess& paused = stage.standby();
+  paused.machine.pause();
+  stage.until_probe("log given");
+  for (const ServerProcess* other : stage.bystanders()) stage.network.reset_connections(other->machine);
+  stage.home().kill();
+  paused.machine.resume();
+  expect_blunt_through_two_failovers(stage, smith);
+}
+
 // The new standby's memory has a frame of an earlier life under a hollow chunk, which no replay may take.
 void the_home_follows_a_standby(Stage& stage) {
-  ClientProcess& smith = stage.client("shield");
-  stage.put(smith, "sword", "blunt");
-  stage.world.run_for(1ms);
-  const std::string log = read(stage, log_of(stage, 1));
-  const std::string fills = read(stage, fills_of(stage, 1));
-  stage.start(smith, putting("sword", kSharp));
-  stage.until_probe("logged");
-  stage.hold(smith, stage.home());
-  smith.machine.pause();
+  const auto [smith, log, fills] = stop_a_put_behind_its_record(stage);
   const std::string longer = read(stage, log_of(stage, 1));
   for (const size_t copy : {0, 1, 2}) {
     overwrite(stage, log_of(stage, copy), log);
@@ -431,13 +438,7 @@ void the_home_follows_a_standby(Stage& stage) {
   overwrite(stage, log_of(stage, 2), longer);
   stage.home().kill();
   stage.keeper().machine.resume();
-  stage.until_failover();
-  smith.kill();
-  stage.expect_value("sword", "blunt");
-  stage.await_whole();
-  stage.home().kill();
-  stage.until_failover();
-  stage.expect_value("sword", "blunt");
+  expect_blunt_through_two_failovers(stage, smith);
 }
 
 }  // namespace
