@@ -92,6 +92,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Keepers that read only live bytes](live-bytes.md)
 - [A crowd of writers over long round trips](crowds-of-writers.md)
 - [A keeper's jobs, side by side](keeper-lanes.md)
+- [Cleaning beside a retired copy](cleaning-beside-a-retired-copy.md)
 - [Expiry that keeps up with writes](expiry-in-folds.md)
 - [Folds, cleaning and scrubs on what the links spare](upkeep-on-spare-links.md)
 - [Narrow segments](narrow-segments.md)

@@ -31,7 +31,7 @@ A dropped copy can stand in for the new standby's index only while nothing has b
 | **Each fold logs a note of the slots that it has moved** | Chosen. It needs no guess about the server. The notes travel with the log, and have its checks against damage. |
 
 A note takes 20 bytes for each live record, so the log lasts about 60 times as long with values of 1,200 bytes, and 6 times with the smallest. Those ratios are worked out, and not measured. Writers still wait if
-the notes fill the log, or if garbage fills the shard, since cleaning must wait for the copy.
+the notes fill the log. Cleaning first waited for the copy, and [now has notes of its own](cleaning-beside-a-retired-copy.md).
 
 ## What keepers cost
 

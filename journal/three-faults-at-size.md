@@ -25,7 +25,7 @@ In 3 more seeds at 92% the shard was full before the fault. The trial was not ke
 
 **Still open.**
 
-- **Nothing is cleaned while a dropped copy is retired,** which lasted 70 to 150 s at this size. A shard that is overdrawn then, or becomes so, folds nothing until the index has been copied. One server's death is enough, if a shard is nearly full and is being overwritten. That is the last column: letting such shards fold removed all those failures. It was not adopted, because those folds would take the room that the rebuild needs.
+- **Nothing is cleaned while a dropped copy is retired,** which lasted 70 to 150 s at this size. A shard that is overdrawn then, or becomes so, folds nothing until the index has been copied. One server's death is enough, if a shard is nearly full and is being overwritten. That is the last column: letting such shards fold removed all those failures. It was not adopted, because those folds would take the room that the rebuild needs. At level 5 such a shard [now cleans](cleaning-beside-a-retired-copy.md).
 - Fold notes stay in the log for that time too, about 20 bytes for each folded record. By arithmetic, 10 million fill a log of 256 MiB. That was not seen.
 - One shard's change of group should not move three quarters of the shards. Keepers of two releases must divide alike, so a change needs care.
 - A drain that was taken back after 5 s cost the affected shards two or three copies of their index.

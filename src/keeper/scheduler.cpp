@@ -1,6 +1,7 @@
 #include "keeper/scheduler.h"
 
 #include "base/check.h"
+#include "format/fold_note.h"
 #include "keeper/index/latches.h"
 #include "keeper/repair/losses.h"
 
@@ -114,6 +115,7 @@ Task<bool> Scheduler::prepare() {
     doubts_settled_at_ = owner_.env().now() + kWaitForDoubts;
   has_retired_copies_ = !owner_.view().retired.empty();
   folder_.set_keeps_notes(has_retired_copies_);
+  cleaner_.set_keeps_notes(has_retired_copies_);
   reaper_.set_leaves_frames(has_retired_copies_);
   const auto& copies = owner_.view().copies;
   if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
@@ -271,12 +273,20 @@ Cleaner::Mood Scheduler::cleaning_mood() const {
   return idle ? Cleaner::Mood::kIdle : Cleaner::Mood::kBusy;
 }
 
+// Beside a retired copy, each cleaning would add to the pause if that became the home. So it is done only
+// where folding needs its room.
+bool Scheduler::may_clean() const {
+  return may_move_records() ||
+         (owner_.view().level() >= kSurvivorsLevel && budget_.knows_room() &&
+          cleaning_mood() == Cleaner::Mood::kShortOfMemory && !TESSERA_MUTANT(cleaning_waits_for_the_index));
+}
+
 bool Scheduler::cleaning_due() {
   if (folder_.awaited() && !budget_.overdrawn() && !budget_.lacks_room() && !cleaner_.crossing().is_urgent())
     return false;
-  const bool due = may_move_records() && cleaner_.due(cleaning_mood());
+  const bool due = may_clean() && cleaner_.due(cleaning_mood());
   const auto has_victim = [](const FellowCleaner& fellow) { return fellow.cleaner.has_victim(); };
-  if (may_move_records() && std::ranges::any_of(fellow_cleaners_, has_victim)) return true;
+  if (may_clean() && std::ranges::any_of(fellow_cleaners_, has_victim)) return true;
   if (!due) cleaning_frees_nothing_ = budget_.overdrawn();
   return due;
 }
@@ -289,6 +299,7 @@ Task<bool> Scheduler::clean() {
     cleaners.spawn(keep_cleaning(cleaner_, hands.empty() ? nullptr : hands.front()), good);
   for (size_t i = 0; i < fellow_cleaners_.size(); ++i) {
     Cleaner& fellow = fellow_cleaners_[i].cleaner;
+    fellow.set_keeps_notes(has_retired_copies_);
     if (fellow.due(cleaning_mood())) cleaners.spawn(keep_cleaning(fellow, hands[1 + i]), good);
   }
   co_await cleaners.join();
@@ -303,7 +314,7 @@ Task<bool> Scheduler::keep_cleaning(Cleaner& cleaner, Hand* hand) {
   do {
     result = co_await cleaner.clean_more(hand);
   } while (result == StripeWriter::Result::kMoved && !fellow_cleaners_.empty() && !winds_down_ &&
-           cleaner.due(cleaning_mood()));
+           may_clean() && cleaner.due(cleaning_mood()));
   if (&cleaner == &cleaner_)
     cleaning_frees_nothing_ = budget_.overdrawn() && result == StripeWriter::Result::kNoRoom;
   co_return heed(result);

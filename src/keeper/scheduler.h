@@ -59,8 +59,9 @@ class Scheduler {
   Task<> take_stock();
   Task<> free_unused_segments();
 
-  // Out of their segments, into which a retired copy's index points.
+  // Out of their segments, into which a retired copy's index points, with no note of that.
   bool may_move_records() const { return !has_retired_copies_; }
+  bool may_clean() const;
   bool cleaning_is_stuck() const;
   bool folding_due();
   Task<bool> poll();

@@ -87,6 +87,8 @@ std::vector<Story> room_stories();
 std::vector<Story> shortage_stories();
 // A keeper's jobs that run side by side.
 std::vector<Story> scheduler_stories();
+// Cleaning beside a retired copy.
+std::vector<Story> survivor_stories();
 // Keepers that delete expired keys.
 std::vector<Story> expiry_stories();
 // Rebuilds on limited links, and keepers that help with them.

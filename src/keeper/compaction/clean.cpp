@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "keeper/compaction/fold_notes.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -46,10 +47,16 @@ void Cleaner::drop_victim() {
   walk_.end();
 }
 
+// A guess is worth acting on only if folding would otherwise have to wait for a count.
+uint64_t Cleaner::dead_bytes(const SegmentState& state, Mood mood) const {
+  const Geometry& geometry = owner_.geometry();
+  return state.garbage_bytes(geometry) + (mood == Mood::kShortOfMemory ? state.unseen_bytes(geometry) : 0);
+}
+
 // `k` is that of the segments that its survivors would go to.
 bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const {
   const Geometry& geometry = owner_.geometry();
-  const uint64_t dead = state.garbage_bytes(geometry);
+  const uint64_t dead = dead_bytes(state, mood);
   const uint64_t cost = too_little(geometry, state.lasting_bytes(geometry), mood == Mood::kIdle);
   if (dead <= cost || state.segment.damaged || (state.open && mood != Mood::kIdle)) return false;
   return has_room_to_narrow(state, k);
@@ -88,7 +95,7 @@ bool Cleaner::due(Mood mood) {
   SegmentState* victim = nullptr;
   double best = 0;
   for (auto& [id, state] : segments_.all()) {
-    const uint64_t dead = state.garbage_bytes(geometry);
+    const uint64_t dead = dead_bytes(state, mood);
     live += state.lasting_bytes(geometry);
     if (state.is_victim) continue;
     garbage += dead;
@@ -120,8 +127,8 @@ bool Cleaner::due(Mood mood) {
     return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged &&
            !state.is_victim && !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);
   };
-  const bool may_cross =
-      !is_fellow_ && !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
+  const bool may_cross = !is_fellow_ && !keeps_notes_ && !crossing_.rests() &&
+                         (victim == nullptr || mood != Mood::kShortOfMemory);
   if (SegmentState* left_behind = may_cross ? crossing_.next(can_clean) : nullptr) {
     begin(*left_behind, false);
     return crosses_ = true;
@@ -139,6 +146,8 @@ void Cleaner::begin(SegmentState& state, bool takes_back) {
   taking_back_ = takes_back;
   crosses_ = false;
   held_back_.clear();
+  to_note_.clear();
+  replayed_epoch_ = owner_.view().replayed_epoch;
   deaths_ = state.deaths;
   std::ranges::sort(deaths_);
   state.open = false;
@@ -165,6 +174,8 @@ void Cleaner::choose_donor() {
 
 Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
   SegmentState& victim = *walk_.current();
+  // A retired index that has become the live one may point at records that the walk has passed.
+  if (replayed_epoch_ != owner_.view().replayed_epoch) begin(victim, taking_back_);
   if (taking_back_) {
     co_await take_back_more(victim);
     co_return StripeWriter::Result::kNoRoom;
@@ -184,6 +195,8 @@ Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
     result = co_await move_part(std::move(records), walk_.finished(victim), hand);
   }
   if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;
+  if (result == StripeWriter::Result::kMoved && keeps_notes_ && !co_await log_survivors(owner_, to_note_))
+    result = StripeWriter::Result::kInterrupted;
   if (result == StripeWriter::Result::kNoRoom && !is_fellow_) without_room_.insert(victim.segment.id);
   walk_.end();
   victim.doomed = victim.is_victim = false;
@@ -207,7 +220,13 @@ Task<StripeWriter::Result> Cleaner::move_part(std::vector<Candidate> records, bo
     records.insert(records.begin(), held_back_.rbegin(), held_back_.rend());
   held_back_.clear();
   stripe_writer_.hold_back_in(is_last ? nullptr : &held_back_);
+  std::vector<SlotAt> saved;
+  stripe_writer_.list_saved_slots(keeps_notes_ ? &saved : nullptr);
   const StripeWriter::Result result = co_await stripe_writer_.move_live(records, hand);
+  stripe_writer_.list_saved_slots(nullptr);
+  for (const SlotAt& moved : saved) {
+    if (const std::optional<uint32_t> id = segment_of(owner_.geometry(), moved.slot)) to_note_.insert(*id);
+  }
   uint64_t bytes = 0;
   for (const Candidate& record : held_back_) bytes += record.bytes.size();
   const Buffer kept(bytes);

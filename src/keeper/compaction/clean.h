@@ -33,6 +33,8 @@ class Cleaner {
   // Chooses a segment if it has none, and says whether it has one now.
   bool due(Mood mood);
   Task<StripeWriter::Result> clean_more(Hand* hand = nullptr);
+  // Whether it must log where a victim's records went, for a retired copy. See fold_notes.h.
+  void set_keeps_notes(bool keeps) { keeps_notes_ = keeps; }
 
   // A fellow, which takes other victims at the same time, and fills the same segments. It leaves crossings
   // and any lack of room to the first.
@@ -49,6 +51,7 @@ class Cleaner {
   // Each part costs about twenty messages.
   static constexpr uint64_t kPartBytes = 16 * kMiB;
 
+  uint64_t dead_bytes(const SegmentState& state, Mood mood) const;
   bool is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const;
   bool has_room_to_narrow(const SegmentState& state, uint32_t k) const;
   void begin(SegmentState& state, bool takes_back);
@@ -71,8 +74,11 @@ class Cleaner {
   std::vector<Candidate> held_back_;
   Buffer held_back_bytes_;
   std::vector<Death> deaths_;  // The victim's as of its choice, in order. A hand may read them during a fold.
-  bool hurries_ = false;       // Otherwise it takes what the links have to spare.
-  bool is_behind_ = false;     // As of the choice of the victim.
+  std::set<uint32_t> to_note_;  // The segments that hold the victim's survivors.
+  Epoch replayed_epoch_{};      // As of the start of the walk.
+  bool keeps_notes_ = false;
+  bool hurries_ = false;    // Otherwise it takes what the links have to spare.
+  bool is_behind_ = false;  // As of the choice of the victim.
   bool is_fellow_ = false;
   bool taking_back_ = false;
   bool crosses_ = false;  // The victim was chosen for lying in another group.

@@ -31,10 +31,27 @@ Task<bool> log_fold_notes(ShardOwner& owner, std::span<const SlotAt> slots) {
   co_return (co_await chunk.close()) && written;
 }
 
-void read_fold_note(Bytes record, std::vector<SlotAt>& slots) {
+Task<bool> log_survivors(ShardOwner& owner, const std::set<uint32_t>& segments) {
+  std::vector<SlotAt> entries;
+  entries.reserve(segments.size());
+  for (const uint32_t id : segments) {
+    const RecordAddress start = segment_address(owner.geometry(), {id, 0});
+    entries.push_back({kFoldNoteSlot, Slot::of_record(SlotVersion{1}, 0, start, kRecordHeaderBytes)});
+  }
+  co_return TESSERA_MUTANT(survivors_go_unnoted) || co_await log_fold_notes(owner, entries);
+}
+
+void read_fold_note(const Geometry& geometry, Bytes record, std::vector<SlotAt>& slots,
+                    std::set<uint32_t>& segments) {
   const uint64_t size = RecordCodec::peek_size(record.data());
-  for (uint64_t at = kRecordHeaderBytes; at + kNotedSlotBytes <= size; at += kNotedSlotBytes)
-    slots.push_back({load<SlotIndex>(&record[at]), load<Slot>(&record[at + sizeof(SlotIndex)])});
+  for (uint64_t at = kRecordHeaderBytes; at + kNotedSlotBytes <= size; at += kNotedSlotBytes) {
+    const SlotAt entry{load<SlotIndex>(&record[at]), load<Slot>(&record[at + sizeof(SlotIndex)])};
+    if (entry.index == kFoldNoteSlot) {
+      segments.insert(segment_place(geometry, entry.slot.address()).id);
+    } else {
+      slots.push_back(entry);
+    }
+  }
 }
 
 }  // namespace tessera

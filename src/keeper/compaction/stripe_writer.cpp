@@ -36,6 +36,7 @@ void StripeWriter::note_record(ShardOwner& on, const Record& record, SlotAt slot
   if (move.is_pending) pending_.emplace_back(slot, record.key);
   move.is_page = is_page(record.key) && !record.ghost;
   if (move.is_page) pages_.push_back(record.key);
+  move.overwrites = move.from_log && record.version - record.replaced <= kEmptySlotJump;
   if (move.from_log)
     move.deed = Deed::for_slot(KeyHash(record.key, on.geometry().hash_seed).identity(), slot.slot);
 }
@@ -176,12 +177,12 @@ Task<> StripeWriter::drop_expired() {
 
 // An interrupted fold leaves copies in stripes while the live slots still point into the log. Such a copy
 // matters only if a checkpoint points at it. Moving the others would take room, and where there is none, a
-// segment that holds nothing else could never be freed.
+// segment that holds nothing else could never be freed. But nobody can ask a retired copy where it points.
 Task<bool> StripeWriter::drop_unpublished_copies(std::vector<Move>& moves) {
   const auto is_copy = [&](const Move& move) {
     return !move.bytes.empty() && !move.from_log && in_log(owner_.geometry(), move.live.address());
   };
-  if (std::ranges::none_of(moves, is_copy)) co_return true;
+  if (std::ranges::none_of(moves, is_copy) || saved_slots_ != nullptr) co_return true;
   std::vector<bool> needed(moves.size());
   for (const Copy& standby : owner_.standbys()) {
     const Word mask = standby.mask();
@@ -231,7 +232,7 @@ Task<StripeWriter::Result> StripeWriter::read_slots_again(std::vector<Move>& mov
   co_return Result::kMoved;
 }
 
-Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32_t from) {
+Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, std::optional<uint32_t> from) {
   const auto guard = co_await segments_.slot_lock().lock();
   std::vector<SlotAt> slots;
   if (!co_await read_live_slots(owner_, &segments_, candidates, slots)) co_return false;
@@ -244,7 +245,7 @@ Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32
         in_log(owner_.geometry(), live.address()))
       continue;
     // Where the live slot never moved, a checkpoint may have.
-    if (live.address() == address || segment_place(owner_.geometry(), live.address()).id == from)
+    if (!from || live.address() == address || segment_place(owner_.geometry(), live.address()).id == from)
       moves_.push_back({.index = index, .live = live, .bytes = bytes, .new_address = address});
   }
   co_return co_await write_checkpoints(moves_) && co_await move_live_slots(moves_);
@@ -410,6 +411,8 @@ Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
   const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots);
   if (!growth) co_return false;
   growth_ += *growth;
+  segments_.note_replaced_keys(
+      std::ranges::count_if(moves, [](const Move& move) { return move.overwrites || !move.live.full(); }));
   if (saved_slots_ != nullptr) saved_slots_->insert(saved_slots_->end(), slots.begin(), slots.end());
   co_return true;
 }

@@ -47,9 +47,9 @@ class StripeWriter {
   int64_t take_growth() { return std::exchange(growth_, 0); }
   // Of the last candidates, those whose slots had moved on.
   uint64_t dead_bytes() const { return dead_bytes_; }
-  // Points the slots at these records of a segment again, if they have been moved to the segment `from`. It
-  // needs no room.
-  Task<bool> take_back(std::span<const Candidate> candidates, uint32_t from);
+  // Points the slots at these records of a segment again, if they have been moved to the segment `from`, or
+  // without that to any. It needs no room.
+  Task<bool> take_back(std::span<const Candidate> candidates, std::optional<uint32_t> from);
 
  private:
   struct Move {
@@ -64,6 +64,7 @@ class StripeWriter {
     uint8_t slice = 0;     // See label_for().
     bool is_pending = false;
     bool is_page = false;
+    bool overwrites = false;  // It is from the log, and its slot was full before.
     Deed deed;
   };
 

@@ -11,6 +11,7 @@
 #include "keeper/failover/new_copies.h"
 #include "keeper/failover/replay.h"
 #include "keeper/failover/schedule.h"
+#include "keeper/failover/survivors.h"
 #include "keeper/hidden_chunks.h"
 #include "keeper/repair/losses.h"
 #include "keeper/stream/pass_record.h"
@@ -359,7 +360,9 @@ class Failover {
   Task<bool> replay_log() {
     TESSERA_INVARIANT(8, !owner_.view().active && owner_.home().salt == home().salt, owner_.shard(),
                       owner_.view().epoch);
-    if (!co_await replay(owner_, segments_, home(), found().slots)) co_return false;
+    if (!co_await replay(owner_, segments_, home(), found().slots) ||
+        !co_await find_survivors(owner_, segments_, extents_, headway_.log.found->with_survivors))
+      co_return false;
     note_end_of("replay");
     TESSERA_PROBE("replayed");
     co_return true;

@@ -290,6 +290,7 @@ class LogTransfer {
     for (const uint32_t head : heads) done_.chunks[head] = table_[head];
     if (!done_.found) return;
     std::ranges::copy(found.slots, std::back_inserter(done_.found->slots));
+    done_.found->with_survivors.insert(found.with_survivors.begin(), found.with_survivors.end());
     done_.found->first_id_end_s = std::min(done_.found->first_id_end_s, found.first_id_end_s);
   }
 
@@ -401,7 +402,7 @@ class LogTransfer {
     if (!frame.good()) return may_do_without_names();
     TESSERA_PROBE("fold note in a replay");
     std::vector<SlotAt> noted;
-    read_fold_note(frame.record(), noted);
+    read_fold_note(owner_.geometry(), frame.record(), noted, found.with_survivors);
     const RecordEpoch epoch = RecordCodec::peek(frame.record().data()).epoch;
     std::ranges::copy_if(noted, std::back_inserter(found.slots),
                          [&](SlotAt seen) { return names_a_slot(seen.index, epoch); });

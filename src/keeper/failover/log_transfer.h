@@ -17,6 +17,7 @@ Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table,
 // What a replay takes from a log.
 struct ReplaySet {
   std::vector<SlotAt> slots;             // That its records would publish, and that its fold notes list.
+  std::set<uint32_t> with_survivors;     // The segments that its notes name. See survivors.h.
   uint32_t first_id_end_s = UINT32_MAX;  // Of its records' newest request ids. See ReplayedIds.
   bool unreadable = false;               // It has lost records, and nothing says of which keys.
 };

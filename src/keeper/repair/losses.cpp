@@ -121,6 +121,21 @@ Task<bool> write_off_records(ShardOwner& owner, SegmentTable& segments, std::map
   co_return true;
 }
 
+Task<bool> write_off_strays(ShardOwner& owner, SegmentTable& segments) {
+  for (IndexWalk walk(owner); walk.more(); walk.advance()) {
+    if (!co_await walk.read(owner.home())) co_return false;
+    Round round;
+    for (const auto [index, slot] : walk.slots()) {
+      const std::optional<uint32_t> id = segment_of(owner.geometry(), slot);
+      if (!id || segments.find(*id) != nullptr) continue;
+      const Slot lost = as_lost(slot, walk.anchor(index)).with_address(RecordAddress{0});
+      write_slot(round, owner, owner.link(owner.home()), owner.home(), index, lost);
+    }
+    if (!co_await round) co_return false;
+  }
+  co_return true;
+}
+
 View give_up_index(View view) {
   view.unreadable_logs = 0;
   view.copies.clear();

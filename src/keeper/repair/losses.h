@@ -20,6 +20,9 @@ Task<bool> write_off_chunks(ShardOwner& owner, SegmentTable& segments, const Chu
 // block in reach. Their keys answer "lost" already. It passes over any other slot, and any that has changed.
 Task<bool> write_off_records(ShardOwner& owner, SegmentTable& segments, std::map<SlotIndex, Slot> slots);
 
+// Marks as lost the home's slots that point into no segment. The shard must be paused.
+Task<bool> write_off_strays(ShardOwner& owner, SegmentTable& segments);
+
 // Whether the accepted loss covers what the shard is stranded for now.
 bool may_give_up_index(const View& view);
 

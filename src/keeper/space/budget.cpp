@@ -157,7 +157,7 @@ void Budget::weigh() {
     const uint64_t garbage = state.segment.damaged ? 0 : state.garbage_bytes(geometry);
     contents_.stored_bytes +=
         (state.open ? state.filled_bytes(geometry) : state.segment.capacity(geometry)) - garbage;
-    reclaimable += segments_.estimated() ? garbage : 0;
+    reclaimable += segments_.estimated() ? garbage + state.unseen_bytes(geometry) : 0;
     wider_by_ += std::max(state.segment.k, k_) - k_;
   }
   contents_.stored_bytes -= std::min(contents_.stored_bytes, segments_.doubtful_bytes());

@@ -172,7 +172,10 @@ Task<bool> SegmentTable::count_more() {
   estimated_ = true;
   doubtful_bytes_ = 0;
   totals_ = recounted_;
-  for (auto& [id, state] : segments_) state.live_bytes = state.recounted_bytes;
+  for (auto& [id, state] : segments_) {
+    state.live_bytes = state.recounted_bytes;
+    state.unseen_share = 0;
+  }
   save_census();
   co_return true;
 }
@@ -190,6 +193,12 @@ void SegmentTable::replace(SlotIndex index, std::optional<Slot> before, Slot aft
   if (counted() || owner_.layout().index().point_of(index) >= counted_up_to_) return;
   count(*before, false, recounted_, &SegmentState::recounted_bytes);
   count(after, true, recounted_, &SegmentState::recounted_bytes);
+}
+
+void SegmentTable::note_replaced_keys(uint64_t keys) {
+  if (counted_copy() != nullptr || TESSERA_MUTANT(unseen_garbage_is_live)) return;
+  const double share = static_cast<double>(keys) / static_cast<double>(totals_.keys + 1);
+  for (auto& [id, state] : segments_) state.unseen_share += share;
 }
 
 // The live index has shown `after`, so cleaning would drop the older record.

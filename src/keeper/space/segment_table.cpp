@@ -162,6 +162,8 @@ Task<bool> SegmentTable::save_home_last(uint32_t id) {
 }
 
 Task<bool> SegmentTable::erase(uint32_t id) {
+  // What is still counted there has been counted again where it went, or has died.
+  if (const SegmentState* state = find(id)) doubtful_bytes_ -= std::min(doubtful_bytes_, state->live_bytes);
   segments_.erase(id);
   found_[id % found_.size()] = nullptr;
   const bool saved = co_await save_home_last(id);

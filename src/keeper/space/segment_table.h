@@ -41,6 +41,9 @@ struct SegmentState {
   uint64_t expired_bytes = 0;            // Those, and the ones still in it. Some may have died earlier.
   std::vector<Death> deaths;             // Some of those that this keeper has seen, in no order.
   uint64_t recounted_bytes = 0;          // The live bytes that a count under way has found so far.
+  // Of the shard's keys, the share that was replaced in its time while no checkpoint could say where they
+  // were.
+  double unseen_share = 0;
 
   uint64_t filled_bytes(const Geometry& geometry) const {
     return segment.stripes * segment.stripe_bytes(geometry);
@@ -56,6 +59,10 @@ struct SegmentState {
   uint64_t garbage_bytes(const Geometry& geometry) const {
     const uint64_t taken = open || segment.packed ? filled_bytes(geometry) : segment.capacity(geometry);
     return taken - std::min(taken, lasting_bytes(geometry));
+  }
+  // Of the lasting bytes, those that have died unseen if it has had its share.
+  uint64_t unseen_bytes(const Geometry& geometry) const {
+    return static_cast<uint64_t>(static_cast<double>(lasting_bytes(geometry)) * std::min(unseen_share, 1.0));
   }
   void note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms);
   // Of `expiring`, what will have expired by then.
@@ -117,6 +124,8 @@ class SegmentTable {
   // In place of the first and the last, for changes that may overlap.
   void begin_change();
   void end_change();
+  // A change has overwritten or deleted so many. See SegmentState::unseen_share.
+  void note_replaced_keys(uint64_t keys);
 
   // Gives the copies of one half of the shard an unsealed census, in proportion to that half's live bytes.
   void save_estimate_for(const View& half);

@@ -8,6 +8,7 @@
 #include "keeper/failover/checkpoint.h"
 #include "keeper/failover/log_transfer.h"
 #include "keeper/failover/replay.h"
+#include "keeper/failover/survivors.h"
 #include "keeper/repair/scrub.h"
 #include "keeper/space/rebuild.h"
 #include "sim/keeper/lone_owner.h"
@@ -219,6 +220,66 @@ TEST_F(Jobs, CleaningFreesASegmentOfGarbageAndKeepsItsLiveRecord) {
   }
   EXPECT_EQ(folded_value(live_slot(sword.index)), "sharp");
   EXPECT_EQ(slots_of(standby()), slots_of(owner.home()));
+}
+
+// A segment starts with a live record, and has much garbage behind it.
+class Survivors : public Jobs {
+ protected:
+  // The record fills its stripes, so cleaning does not hold it back for the next part.
+  const std::string sharp = std::string((2 * owner.geometry().stripe_bytes()) - kRecordHeaderBytes - 5, 's');
+
+  void SetUp() override {
+    logged = put("sword", sharp);
+    for (char letter = 'a'; letter <= 'z'; ++letter) {
+      fold_all();
+      put("shield", std::string(400, letter));
+    }
+    fold_all();
+    retired = live_slot(logged.index);
+    victim = segment_place(owner.geometry(), retired.address()).id;
+    cleaner.set_keeps_notes(true);
+  }
+
+  void clean_a_part() {
+    owner.spare().start_over();
+    ASSERT_TRUE(cleaner.due(Cleaner::Mood::kIdle));
+    ASSERT_EQ(cluster.run(cleaner.clean_more()), StripeWriter::Result::kMoved);
+  }
+
+  void finish_cleaning() {
+    while (segments.find(victim) != nullptr && !HasFailure()) clean_a_part();
+  }
+
+  SlotAt logged;
+  Slot retired;  // The record's slot in a retired copy.
+  uint32_t victim = 0;
+  Cleaner cleaner{owner, segments, extents, scratch};
+};
+
+// As when a fold was interrupted after it had told only the standby that has since been dropped.
+TEST_F(Survivors, ACopyThatOnlyARetiredIndexPointsAtIsKept) {
+  for (const Copy& copy : owner.view().copies) set_slot(copy, logged.index, logged.slot);
+  finish_cleaning();
+
+  set_slot(owner.home(), logged.index, retired);
+  std::set<uint32_t> ids;
+  for (const auto& [id, state] : segments.all()) ids.insert(id);
+  ASSERT_TRUE(cluster.run(find_survivors(owner, segments, extents, ids)));
+  ASSERT_NE(live_slot(logged.index), retired);
+  EXPECT_EQ(folded_value(live_slot(logged.index)), sharp);
+}
+
+TEST_F(Survivors, CleaningStartsAgainAfterAReplay) {
+  while (live_slot(logged.index) == retired && !HasFailure()) clean_a_part();
+  ASSERT_NE(segments.find(victim), nullptr);
+  set_slot(owner.home(), logged.index, retired);
+  View next = owner.view();
+  ++next.replayed_epoch;
+  ASSERT_TRUE(cluster.run(owner.commit(next)));
+  finish_cleaning();
+
+  ASSERT_NE(live_slot(logged.index), retired);
+  EXPECT_EQ(folded_value(live_slot(logged.index)), sharp);
 }
 
 // A segment starts with a dead record, and has a live one of 32 bytes just behind that.

@@ -1,7 +1,6 @@
-#include "format/vote_only.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
-#include "sim/stories.h"
+#include "sim/quorum.h"
 
 namespace tessera::sim {
 namespace {
@@ -71,13 +70,6 @@ void a_fold_reads_few_dead_frames(Stage& stage) {
   expect(read < kPuts * 500 / 3, "a fold leaves most overwritten values unread");
   stage.home().kill();
   stage.until_failover();
-}
-
-// Most of the votes are with servers that hold nothing, so only the keeper's commits are held up.
-void withhold_quorum(Stage& stage, bool withholds) {
-  for (const ServerProcess& server : stage.servers) {
-    if (only_votes(server.role)) stage.network.reject(stage.keeper().machine, server.machine, withholds);
-  }
 }
 
 // Loses the home, and keeps the new standby incomplete while several logs' worth of writes are folded.
