@@ -217,3 +217,4 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Bugs found on real processes](bugs-real-processes.md)
 - [Bugs found by reading the code](bugs-review.md)
 - [Leads that were tried](leads-tried.md)
+- [Following the manual](following-the-manual.md)

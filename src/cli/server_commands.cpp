@@ -61,8 +61,9 @@ void drain(const Options& options) {
     return;
   }
   admin.run([&](Operator& as) { return drain_servers(as, options.addresses, options.waiting.patience()); });
-  std::cout << (options.waiting.waits() ? "Drained. Next: tessera remove-server.\n"
-                                        : "Draining. `tessera status` shows how far.\n");
+  std::cout << (options.waiting.waits()
+                    ? "Drained. Next: `tessera remove-server`, or a restart and `tessera drain --undo`.\n"
+                    : "Draining. `tessera status` shows how far.\n");
 }
 
 void remove(const Options& options) {
