@@ -1,13 +1,13 @@
 # Following the manual
 
 An independent test ran 0.5.0 with nothing but the manual and the programs' messages, as plain processes on one machine. Each cluster had three members of etcd, two keepers, two archivers and six to eight servers.
-It held 30,000 strings and six collections, half of each archived, and all were read back after each fault. In all but the last case, clients made synced purchases throughout and checked each sum. Each case ran once, and none lost a synced write or gave a wrong answer.
+It held 30,000 strings and six collections, half of each archived, and all were read back after each fault. In all but the last case and the loss of etcd, clients made synced purchases throughout and checked each sum. Each case ran once, and none lost a synced write or gave a wrong answer.
 
 | case | result |
 |---|---|
 | First steps, and a deployment with TLS and users, used from C++, Python and `redis-cli` | It worked, but for the faults below. |
 | A power cut at 6+1 | The archived keys served after 8 s, and the backup brought back the rest. |
-| The loss of two servers with only blocks, of the home and the standby, of five of eight, and of everything with etcd | The recovery page led to a whole cluster each time. With no backup, two large collections that were not archived stayed lost, and the next backup named them. |
+| The loss of two servers with only blocks, of the home and the standby, of five of eight, and of everything with etcd | The recovery page ended the loss each time. With no backup, two large collections that were not archived stayed lost, and the next backup named them. |
 | An upgrade from 0.4.0 under load, then collections and a power cut | Until the power cut, the only failed request was one on the connection of the gateway that restarted. |
 | An upgrade that forgets the archivers, then a power cut | See below. |
 
