@@ -52,6 +52,7 @@ The usual p99 was 8 to 11 ms. In the third new run it was 10 to 18 before the gr
 |---|---|
 | A failover or the keeper's death, at each step | Extents that no view names are swept. After the fence, the next try is an ordinary failover, which seals. Seeds grow logs among their faults. |
 | A writer's pause or death | `LogFolder::watch` cuts the owner of an old chunk, of any epoch. `ALogGrowsPastASlowWriter` publishes across the growth, and then loses the home. |
+| etcd goes back | The log can grow twice to one size in one epoch, by other extents. An independent test found that a client which slept through that kept its route, and [lost its puts](bugs/regrown-log-keeps-an-old-route.md). |
 | Unknown outcomes, ids, order, intents, expiry, deletes | The client's rules ask for a replay, a rehash or a cut (`client/write/logged.cpp`), and never for a new epoch alone. |
 | Rehashes, splits, drains, backups, losses, a new level | Each has its own fence and seal. `Worker::follow` grows a log only if nothing else is to change. |
 | The archive | A frame stays pending until its chunk is closed, and syncs start again in a new epoch. |
@@ -79,7 +80,7 @@ These are single runs of 220 clients on 32 cores, 18 of them the clients', with 
 | A new epoch, and the machine's first run | 8.1 to 10.1 | 138 | 140,000 and 87,000 |
 | The same epoch, not prefaulted | 7.4 to 8.2 | 8.9 | 0 and 24,000 |
 
-A client makes a new route when the log's size changes, as it already did when a copy's server got another address, so one tick's puts still wait for a chunk. With the three commits, 260 to 280 clients and no prefaulting, that second had 11 to 15 ms, and 40 to 58 at a load that was not held.
+A client makes a new route when the log's extents change, as it already did when a copy's server got another address, so one tick's puts still wait for a chunk. With the three commits, 260 to 280 clients and no prefaulting, that second had 11 to 15 ms, and 40 to 58 at a load that was not held.
 
 700 seeds passed on a build whose logs grow after three samples and shrink after twelve. A log grew within its epoch in 300 of them, where 18 of 400 usual seeds reach that.
 
@@ -89,6 +90,7 @@ A client makes a new route when the log's size changes, as it already did when a
 | A failover, a split, a drain, a backup, a loss | Each takes the view as it is, with the field. The growth runs between the scheduler's steps, and only while the shard serves (`Worker::step`). Seeds grow logs among their faults. |
 | A rehash | It has laid out copies with the old log, so `Rehash::outdated` starts it again, as the new epoch did. `ALogGrowsInARehash` catches `rehash_outlasts_growth`. |
 | A paused client, a slow poller | Its old layout is right for all that it covers. `fetch` takes an address beyond it for trouble, and not for damage. `AReaderWithTheOldLayoutMeetsTheNewPart` catches `larger_log_is_damage`. |
+| etcd goes back | The log can grow twice to one size in one epoch, by other extents. An independent test found that a client which slept through that kept its route, and [lost its puts](bugs/regrown-log-keeps-an-old-route.md). |
 | Unknown outcomes, ids, order, intents, expiry, deletes, the archive | They go by epochs, slots and chunks, and none of those changes. |
 | Programs of 0.4.0 | Level 4 keeps the fence, and cannot store the field. Two stories run at level 4. |
 | A full cluster; no etcd | `Budget::has_room_for_log`. All three commits may be drafts. |

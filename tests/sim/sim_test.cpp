@@ -52,6 +52,7 @@ std::vector<Story> stories() {
   std::ranges::move(shortage_stories(), std::back_inserter(all));
   std::ranges::move(scheduler_stories(), std::back_inserter(all));
   std::ranges::move(survivor_stories(), std::back_inserter(all));
+  std::ranges::move(log_size_stories(), std::back_inserter(all));
   std::ranges::move(expiry_stories(), std::back_inserter(all));
   std::ranges::move(crew_stories(), std::back_inserter(all));
   std::ranges::move(segment_table_stories(), std::back_inserter(all));

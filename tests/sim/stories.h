@@ -89,6 +89,8 @@ std::vector<Story> shortage_stories();
 std::vector<Story> scheduler_stories();
 // Cleaning beside a retired copy.
 std::vector<Story> survivor_stories();
+// Logs that grow and shrink.
+std::vector<Story> log_size_stories();
 // Keepers that delete expired keys.
 std::vector<Story> expiry_stories();
 // Rebuilds on limited links, and keepers that help with them.

@@ -1,6 +1,7 @@
 // One active epoch of a shard, as a client uses it. Gets also use one during the planned pause that ends it.
 #pragma once
 
+#include "base/check.h"
 #include "client/routing/replica_set.h"
 #include "format/layout.h"
 
@@ -28,6 +29,14 @@ struct Route {
       const ReplicaSet::Server& server = servers->server(*view.member(copy.member));
       replicas.push_back({server.vetted.get(), server.epochs.get(), server.stamps.get(), copy, copy.mask()});
     }
+  }
+
+  // A log grows within an epoch, and by other extents if etcd has lost the first try.
+  bool has_the_log_of(const View& view) const {
+    const auto has_extents = [](const Replica& replica, const Copy& copy) {
+      return replica.copy.extents == copy.extents || TESSERA_MUTANT(logs_of_one_size_are_alike);
+    };
+    return layout.log_bytes() == view.log_bytes() && std::ranges::equal(replicas, view.copies, has_extents);
   }
 
   const Replica& home() const { return replicas.front(); }

@@ -48,7 +48,7 @@ void Shard::adopt(View view) {
                         return view_.is_up(copy.member);
                       });
   if (!usable || !route_ || route_->epoch != view_.epoch || !route_->servers->suits(view_) ||
-      route_->layout.log_bytes() != view_.log_bytes()) {
+      !route_->has_the_log_of(view_)) {
     log_.leave_chunks();
     route_ = usable ? std::make_shared<Route>(view_, cluster_.replica_set_of(view_)) : nullptr;
     read_route_ = route_ || gated ? route_ : route_through_pause();
