@@ -52,7 +52,6 @@ The usual p99 was 8 to 11 ms. In the third new run it was 10 to 18 before the gr
 |---|---|
 | A failover or the keeper's death, at each step | Extents that no view names are swept. After the fence, the next try is an ordinary failover, which seals. Seeds grow logs among their faults. |
 | A writer's pause or death | `LogFolder::watch` cuts the owner of an old chunk, of any epoch. `ALogGrowsPastASlowWriter` publishes across the growth, and then loses the home. |
-| etcd goes back | The log can grow twice to one size in one epoch, by other extents. An independent test found that a client which slept through that kept its route, and [lost its puts](bugs/regrown-log-keeps-an-old-route.md). |
 | Unknown outcomes, ids, order, intents, expiry, deletes | The client's rules ask for a replay, a rehash or a cut (`client/write/logged.cpp`), and never for a new epoch alone. |
 | Rehashes, splits, drains, backups, losses, a new level | Each has its own fence and seal. `Worker::follow` grows a log only if nothing else is to change. |
 | The archive | A frame stays pending until its chunk is closed, and syncs start again in a new epoch. |
