@@ -62,7 +62,7 @@ With 75 MB of large values in the log and links of 100 Mbit/s, `busy-keeper-yiel
 
 - **A second try planned again.** A keeper that had lost touch no longer knew what the old home had, and so left nothing behind, but it still skipped the chunks that the first try had. The standby got entries with no bytes. One seed in about 1,500 showed it, and a try now keeps its plan.
 - **A damaged hollow entry was repaired as a filled one,** from the home's. I had seen that and thought that it needed a second crash. An independent test showed that one is enough. Such an entry is now "perhaps hollow".
-  **One case is left.** If the home then crashes and the retired copy wakes, the shard stops with an unreadable log, although that copy has the chunk. Level 4 survives this. It takes that damage and two servers out, and gives no wrong answer.
+  That left one case: if the home then crashed and the retired copy woke, the shard stopped with an unreadable log, although that copy had the chunk. A revival cannot tell whose bytes count, and a mark for each hollow chunk would lengthen every pause. So the poll that finds such an entry now fills its chunk from the home at once (`ADamagedHollowEntryMeetsARevival`). A crash before that poll has ended still stops the shard, as one before any repair of the last log does.
 - Every later failover first filled the hollow chunks, and then gave them again. On a starved machine that took 5.7 s of a pause. Only a revival fills them now.
 - Clients first had a rule to wait for damage in a hollow chunk. They already wait 3 s for any damage.
 

@@ -95,6 +95,7 @@ class LogFolder {
   void read_signs(Round& round);
   Duration leeway() const;
   Task<bool> watch_home();
+  Task<bool> watch_standby(const Copy& standby);
   uint64_t free_bytes() const;
   void pace_writers();
   void publish_paces(std::array<uint64_t, 2> paces);

@@ -1,7 +1,6 @@
 #include "keeper/failover/hollow_chunks.h"
 
 #include "base/check.h"
-#include "format/hollow_chunk.h"
 #include "keeper/hidden_chunks.h"
 
 namespace tessera {
@@ -19,10 +18,10 @@ Word as_leftover(Word word) {
 }  // namespace
 
 Task<std::optional<bool>> fill_some_hollow_chunks(ShardOwner& owner, Copy source, Copy standby,
-                                                  Time gives_way_until) {
+                                                  Time gives_way_until, bool (*wanted)(Word)) {
   ChunkTable stored;
   if (!co_await read_chunk_table(owner, standby, stored)) co_return std::nullopt;
-  if (std::ranges::none_of(stored, is_hollow)) co_return false;
+  if (std::ranges::none_of(stored, wanted)) co_return false;
   ChunkTable table;
   if (!co_await read_chunk_table(owner, source, table) ||
       !co_await recover_hidden_chunks(owner, source, table))
@@ -36,7 +35,7 @@ Task<std::optional<bool>> fill_some_hollow_chunks(ShardOwner& owner, Copy source
   std::vector<uint32_t> heads;
   std::vector<uint64_t> lengths;
   for (uint64_t unit = 0, bytes = 0; unit < stored.size() && bytes < most; ++unit) {
-    if (!is_hollow(filled[unit])) continue;
+    if (!wanted(filled[unit])) continue;
     if (is_perhaps_hollow(stored[unit]) && !source_is_the_home &&
         !TESSERA_MUTANT(doubt_is_filled_from_retired)) {
       // Its own bytes count, and show as damage if there are none.

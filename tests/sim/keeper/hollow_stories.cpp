@@ -342,6 +342,22 @@ void a_hollow_entry_is_damaged(Stage& stage) {
   stage.expect_value("sword", kSharp);
 }
 
+// Other hollow chunks are filled only once the index has been copied, which takes 16 steps or more.
+void a_damaged_hollow_entry_meets_a_revival(Stage& stage) {
+  log_a_sharp_sword(stage);
+  ServerProcess& paused = stage.standby();
+  paused.machine.pause();
+  fail_over_and_stop(stage);
+  ruin_entry(stage, first_entry_of_the_sword(stage, 1));
+  stage.world.run_for(250ms);  // So that a poll is due.
+  stage.keeper().machine.resume();
+  stage.until_probe("chunk entry taken from another copy");
+  for (int step = 0; step < 8; ++step) stage.until_probe("some of the index copied");
+  expect(std::ranges::none_of(entries_of(stage, 1), is_perhaps_hollow), "a repair leaves no doubt");
+  crash_the_home_and_wake(stage, paused);
+  stage.expect_value("sword", kSharp);
+}
+
 void doubt_the_sword(Stage& stage) {
   const Stretch entry = first_entry_of_the_sword(stage, 1);
   const ChunkEntry doubted = as_perhaps_hollow(ChunkEntry(entries_of(stage, 0)[entry.offset / kWordBytes]));
@@ -510,6 +526,10 @@ std::vector<Story> hollow_stories() {
        {.fold_age_ms = 300},
        {"hollow_chunk_is_sound"}},
       {"AHollowEntryIsDamaged", a_hollow_entry_is_damaged, kUnfolded, {"borrowed_entry_has_bytes"}},
+      {"ADamagedHollowEntryMeetsARevival",
+       a_damaged_hollow_entry_meets_a_revival,
+       kUnfolded,
+       {"doubt_waits_for_the_index"}},
       {"ARepairedEntryMeetsARevival",
        a_repaired_entry_meets_a_revival,
        kUnfolded,
