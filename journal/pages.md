@@ -69,7 +69,7 @@ It saw no wrong answer under faults and power cuts. These faults are mended:
 - Restored pages outlasted a deleted head for a day, and those of a refused `RENAME` for a quarter of an hour.
 - A member of 600 KB could be added, but not removed.
 
-One is open. After a loss, a head that survives without a page that is newer than the backup answers "lost" until the operator restores that key, where a string would have come back by itself. That was 94 of 155 busy queues. A refill should take such a head for lost.
+After a loss, a head could also [outlast its pages](bugs/head-outlasts-its-pages.md).
 
 ## Where they meet other features
 
@@ -86,7 +86,7 @@ The head is a value, so [the rows for collections](collections.md#where-they-mee
 | A delete and a new life | The claim goes with the head. | `PagesAgainstRedis`, `AreCopiedForARenameAndThenLiveApart`, `ASweepMeetsThePagesOfARename` |
 | Folding, cleaning, a rehash, a split | Pages are keys. | Folding in every story. The others were not tried. |
 | The archive, a power cut | `PageHost::sync`, `Merges::is_due` | `TheArchiveAlwaysHasAHeadsPages` |
-| A backup, a restore, a loss | `save_paged`, `is_spared`, `KeptKeys`, `PageCensus`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. `tests/backup/pages_test.cpp`. A refill after a partial loss was tried only outside these. |
+| A backup, a restore, a loss | `save_paged`, `is_spared`, `KeptKeys`, `PageCensus`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. `tests/backup/pages_test.cpp`.  |
 | A full cluster, overload | `shrinks`. Page writes are charged to their shard's admission. | `AFullClusterTakesRemovalsFromPages` |
 | No keeper, no etcd | Merges wait as puts do. | |
 | Programs of 0.4.0 | `Planner::check_format` | `HeadsAndHiddenKeysWaitForTheUpgrade` |

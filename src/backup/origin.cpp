@@ -77,4 +77,9 @@ void Origin::verify(const archiver::Wish& wish, archiver::Part part, unsigned th
 
 Source& Origin::source() { return scan_ ? static_cast<Source&>(*scan_) : snapshot_.value(); }
 
+Source& Origin::source_from_start() {
+  scan_ ? scan_->rewind(Reader::Order::kMixed) : snapshot_.value().rewind();
+  return source();
+}
+
 }  // namespace tessera::backup

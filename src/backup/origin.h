@@ -22,6 +22,7 @@ class Origin {
   // Reads all of it. The rest are valid from then on.
   void verify(const archiver::Wish& wish, archiver::Part part, unsigned threads);
   Source& source();
+  Source& source_from_start();
   uint64_t keys() const { return keys_; }
   bool is_sound() const { return !snapshot_ || snapshot_->snapshot().warnings.empty(); }
   // What happened to it at time_ms().

@@ -3,23 +3,34 @@
 #include <fmt/ranges.h>
 
 #include "backup/failure.h"
+#include "client/read/outage.h"
 #include "client/request.h"
 #include "format/page_key.h"
 
 namespace tessera::backup {
 namespace {
 
+// One whose servers are only silent makes it throw.
+bool is_gone(Session& session, const std::string& page) {
+  bool absent = false;
+  try {
+    session.get_all({&page, 1}, [&](size_t /*index*/, const tessera_result& found) {
+      absent = found.status != TESSERA_OK;
+    });
+  } catch (const Failure& failure) {
+    if (Bytes(failure.what()) != kRecordGone.message) throw;
+    return true;
+  }
+  return absent;
+}
+
 // The page is read first. A level that the head names afterwards was named then too.
-bool is_lost(Session& session, const std::string& name, Word level, uint32_t number) {
-  bool lost = false;
-  session.get_all(
-      std::array{key_of_page(name, level, number)},
-      [&](size_t /*index*/, const tessera_result& page) { lost = page.status == TESSERA_ABSENT; });
+void note_if_lost(Session& session, const std::string& name, Word level, uint32_t number, LostHeads& lost) {
+  if (!is_gone(session, key_of_page(name, level, number))) return;
   session.get_all({&name, 1}, [&](size_t /*index*/, const tessera_result& found) {
     const auto head = is_head(found) ? collection::PagedHead::in(bytes(found.value)) : std::nullopt;
-    lost = lost && head && head->names(level);
+    if (head && head->names(level)) lost[name] = found.version;
   });
-  return lost;
 }
 
 }  // namespace
@@ -38,19 +49,24 @@ void PageCensus::note(Bytes key, Bytes value, uint8_t type) {
   }
 }
 
-void PageCensus::refuse_lost_pages(const ClientSettings& settings) {
+LostHeads PageCensus::find_lost(const ClientSettings& settings) {
   std::optional<Session> session;
-  std::vector<std::string> lost;
+  LostHeads lost;
   for (const auto& [name, levels] : heads_) {
-    const auto lacks_a_page = [&](const collection::Level& level) {
+    for (const collection::Level& level : levels) {
       const std::vector<bool>& seen = levels_[{level.id.low, level.id.high}];
       const auto missing = static_cast<uint32_t>(std::find(seen.begin(), seen.end(), false) - seen.begin());
-      return missing < level.pages &&
-             is_lost(session ? *session : session.emplace(settings), name, level.id, missing);
-    };
-    if (std::ranges::any_of(levels, lacks_a_page)) lost.push_back(name);
+      if (missing < level.pages && !lost.contains(name))
+        note_if_lost(session ? *session : session.emplace(settings), name, level.id, missing, lost);
+    }
   }
-  refuse_lost_collections(std::move(lost));
+  return lost;
+}
+
+void PageCensus::refuse_lost_pages(const ClientSettings& settings) {
+  std::vector<std::string> names;
+  for (const auto& [name, version] : find_lost(settings)) names.push_back(name);
+  refuse_lost_collections(std::move(names));
 }
 
 void refuse_lost_collections(std::vector<std::string> names) {

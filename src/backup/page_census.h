@@ -1,4 +1,5 @@
-// Finds the collections of which a backup has the head and lacks a page. A loss can leave such a head behind.
+// Finds the collections of which a backup or a scan has the head and lacks a page. A loss can leave such a
+// head behind.
 #pragma once
 
 #include <map>
@@ -9,13 +10,17 @@
 
 namespace tessera::backup {
 
+// By name, the version of each head that names a lost page.
+using LostHeads = std::map<std::string, tessera_version, std::less<>>;
+
 class PageCensus {
  public:
   // Threads may call it at once.
   void note(Bytes key, Bytes value, uint8_t type);
   uint64_t pages() const { return pages_; }
-  // It asks the cluster about each, since a head and its pages may have been noted at different times. It
-  // throws a Failure if it finds any.
+  // It asks the cluster about each, since a head and its pages may have been noted at different times.
+  LostHeads find_lost(const ClientSettings& settings);
+  // It throws a Failure if there are any.
   void refuse_lost_pages(const ClientSettings& settings);
 
  private:

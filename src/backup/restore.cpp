@@ -6,7 +6,9 @@
 
 #include "backup/crew.h"
 #include "backup/failure.h"
+#include "backup/filtered_source.h"
 #include "backup/kept_keys.h"
+#include "backup/page_census.h"
 #include "backup/session.h"
 #include "backup/window.h"
 #include "client/request.h"
@@ -26,6 +28,7 @@ constexpr uint64_t kOnlyIds = uint64_t{1} << 63;  // In the tag of a key that st
 // The keeper may still be making room, by cleaning or by growing an index. After a loss it may first have to
 // clear an index of the lost keys, which takes longer.
 constexpr std::chrono::seconds kPatienceWhenFull{5};
+constexpr int kMostPassesForLostHeads = 5;
 
 ClientSettings for_restoring(ClientSettings settings) {
   settings.restores = true;
@@ -43,6 +46,7 @@ std::optional<std::string> restored_head(const Entry& entry, int64_t now_ms) {
   auto head = entry.type != TESSERA_STRING ? collection::PagedHead::in(entry.value) : std::nullopt;
   if (!head) return std::nullopt;
   head->claims.clear();
+  head->checked_loss = 0;
   for (collection::Level& level : head->levels) level.restored_ms = now_ms;
   return head->encode();
 }
@@ -50,23 +54,27 @@ std::optional<std::string> restored_head(const Entry& entry, int64_t now_ms) {
 // What a restore's threads share about collections with pages.
 struct Paged {
   KeptKeys kept;
-  std::atomic<int64_t> began_ms = 0;  // Its heads and pages bear this time.
+  const LostHeads* replaced = nullptr;  // If it is set, a key is written only over that version.
+  std::atomic<int64_t> began_ms = 0;    // Its heads and pages bear this time.
 };
 
 // Sends the deletes again and again, until each has been answered.
-uint64_t delete_keys(Session& session, std::vector<std::string> keys, tessera_condition condition) {
+uint64_t delete_keys(Session& session, std::vector<std::string> keys, tessera_condition condition,
+                     const LostHeads* versions = nullptr) {
   uint64_t deleted = 0;
   std::deque<uint64_t> unsent(keys.size());
   std::iota(unsent.begin(), unsent.end(), 0);
   for (Clock::time_point progress_at = Clock::now(); !unsent.empty() || session.store().in_flight() > 0;) {
     for (; !unsent.empty(); unsent.pop_front()) {
       const std::string& key = keys[unsent.front()];
-      const tessera_status status = session.store().submit({.size = sizeof(tessera_request),
-                                                            .op = TESSERA_DELETE,
-                                                            .tag = unsent.front(),
-                                                            .key = {key.data(), key.size()},
-                                                            .condition = condition,
-                                                            .with_values = kOwnMark});
+      const tessera_status status =
+          session.store().submit({.size = sizeof(tessera_request),
+                                  .op = TESSERA_DELETE,
+                                  .tag = unsent.front(),
+                                  .key = {key.data(), key.size()},
+                                  .condition = condition,
+                                  .version = versions != nullptr ? versions->at(key) : tessera_version{},
+                                  .with_values = kOwnMark});
       if (status == TESSERA_BUSY) break;
       if (status != TESSERA_OK) throw Failure(status, session.store().last_error());
     }
@@ -154,14 +162,18 @@ class Loader {
 
   tessera_status send(uint64_t tag, Bytes value, bool absent, bool replaces, Fate fate) {
     const Entry& entry = entry_of(tag);
+    const bool has_version = paged_.replaced != nullptr && !is_page(entry.key);
     return session_.store().restore(
         {.size = sizeof(tessera_request),
          .op = absent ? TESSERA_DELETE : TESSERA_PUT,
          .tag = absent ? tag | kOnlyIds : tag,
          .key = {entry.key.data(), entry.key.size()},
          .value = {value.data(), value.size()},
-         .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
+         .condition = has_version ? TESSERA_IF_VERSION
+                      : replaces  ? TESSERA_ALWAYS
+                                  : TESSERA_IF_ABSENT,
          .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
+         .version = has_version ? paged_.replaced->find(entry.key)->second : tessera_version{},
          .expiry_ms = fate == Fate::kSpared ? expiry_of_restored_page(paged_.began_ms) : entry.expires_at_ms,
          .delta = absent ? 0 : entry.type,
          .with_values = kOwnMark},
@@ -257,6 +269,31 @@ class Loader {
   Clock::time_point resume_at_;
 };
 
+void load(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite,
+          Clock::duration patience_when_full, Restored& tally, const LostHeads* replaced = nullptr) {
+  Crew crew("restoring", file.file_bytes());
+  Paged paged{KeptKeys(settings), replaced};
+  Window window(threads * kBlocksInFlight);
+  crew.run(threads,
+           [&] { Loader(settings, file, crew, window, overwrite, patience_when_full, tally, paged).run(); });
+}
+
+void take_census(const ClientSettings& settings, const std::function<bool(Bytes)>& wanted, unsigned threads,
+                 PageCensus& census) {
+  Crew crew("looking for lost pages", 0);
+  std::atomic<uint32_t> next_shard = 0;
+  crew.run(threads, [&] {
+    Session(settings).scan_shards(next_shard, crew, [&](const tessera_result& page) {
+      for (size_t i = 0; i < page.entry_count; ++i) {
+        const Bytes key = bytes(page.entries[i].key);
+        if (wanted(name_in(key)))
+          census.note(key, bytes(page.entries[i].value), static_cast<uint8_t>(page.value.data[i]));
+      }
+      crew.advance(page.entry_count, 0);
+    });
+  });
+}
+
 }  // namespace
 
 unsigned usual_threads() { return std::clamp(net::usable_cores() / 2, 1U, 8U); }
@@ -313,13 +350,37 @@ uint64_t sweep(const ClientSettings& settings, Bytes prefix, Sweep kind,
 
 void restore(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally) {
-  Crew crew("restoring", file.file_bytes());
-  Paged paged{KeptKeys(settings)};
-  Window window(threads * kBlocksInFlight);
-  crew.run(threads, [&] {
-    Loader(settings, file, crew, window, overwrite, after_loss ? kPatience : kPatienceWhenFull, tally, paged)
-        .run();
-  });
+  load(settings, file, threads, overwrite, after_loss ? kPatience : kPatienceWhenFull, tally);
+}
+
+// A user may put such a key meanwhile, and that value must stay. The end of a merge also changes its version,
+// so it looks again until none is left.
+uint64_t restore_lost_collections(const ClientSettings& settings, const std::function<Source&()>& open,
+                                  const std::function<bool(Bytes)>& wanted, unsigned threads) {
+  const ClientSettings restoring = for_restoring(settings);
+  PageCensus census;
+  take_census(restoring, wanted, threads, census);
+  LostHeads lost = census.find_lost(restoring);
+  const uint64_t count = lost.size();
+  for (int passes = 0; !lost.empty(); lost = census.find_lost(restoring)) {
+    if (++passes > kMostPassesForLostHeads) census.refuse_lost_pages(restoring);
+    std::mutex mutex;
+    LostHeads lacking = lost;
+    const auto choose = [&](Bytes key) {
+      if (!lost.contains(name_in(key))) return false;
+      const std::scoped_lock held(mutex);
+      lacking.erase(std::string(key));
+      return true;
+    };
+    FilteredSource chosen(open(), choose, true);
+    Restored tally;
+    load(settings, chosen, threads, true, kPatience, tally, &lost);
+    std::vector<std::string> names;
+    for (const auto& [name, version] : lacking) names.push_back(name);
+    Session session(restoring);
+    delete_keys(session, std::move(names), TESSERA_IF_VERSION, &lost);
+  }
+  return count;
 }
 
 }  // namespace tessera::backup

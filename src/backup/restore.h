@@ -36,4 +36,10 @@ struct Restored {
 void restore(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally);
 
+// A collection that has lost a page is a lost key, although its head is there. This scans the cluster for
+// those of which `wanted` holds, and gives each what the file has, or else deletes it. `open` begins a pass
+// over the file. It returns their number.
+uint64_t restore_lost_collections(const ClientSettings& settings, const std::function<Source&()>& open,
+                                  const std::function<bool(Bytes)>& wanted, unsigned threads);
+
 }  // namespace tessera::backup

@@ -4,7 +4,6 @@
 #include "backup/failure.h"
 #include "backup/page_census.h"
 #include "backup/session.h"
-#include "client/read/scan.h"
 #include "client/request.h"
 #include "collection/head.h"
 #include "format/page_key.h"
@@ -71,7 +70,6 @@ struct Tally {
   std::vector<std::string> lost;
 };
 
-// Takes one shard after another, until it meets the end of the scan.
 void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& file, Crew& crew,
                  Tally& tally) {
   BlockBuilder block;
@@ -84,14 +82,7 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
     if (is_hidden(entry.key)) ++tally.pages;
     if (block.full()) write_block();
   };
-  // The count may pass the last shard that a cursor can name.
-  const auto take_shard = [&]() -> std::optional<uint64_t> {
-    const uint32_t shard = next_shard++;
-    return shard < kMaxShards ? std::optional(std::bit_cast<uint64_t>(Cursor{.shard = shard})) : std::nullopt;
-  };
-  for (std::optional<uint64_t> cursor = take_shard(); cursor && !crew.stopping();) {
-    const tessera_result& page = session.read_page(*cursor, true);
-    const uint64_t next = page.cursor;
+  session.scan_shards(next_shard, crew, [&](const tessera_result& page) {
     std::vector<std::string> paged;
     for (size_t i = 0; i < page.entry_count; ++i) {
       const tessera_entry& entry = page.entries[i];
@@ -110,9 +101,7 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
       const std::scoped_lock held(tally.mutex);
       tally.lost.push_back(name);
     }
-    if (next == 0) break;
-    cursor = cursor_shard(next) == cursor_shard(*cursor) ? next : take_shard();
-  }
+  });
   if (block.entries() > 0) write_block();
 }
 

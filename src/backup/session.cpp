@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "backup/crew.h"
 #include "backup/failure.h"
 #include "client/read/scan.h"
 
@@ -65,6 +64,22 @@ const tessera_result& Session::read_page(uint64_t cursor, bool with_values, Byte
                    "cannot read shard " + std::to_string(cursor_shard(cursor)) + ": " + page.message};
   });
   return page;
+}
+
+void Session::scan_shards(std::atomic<uint32_t>& next_shard, const Crew& crew,
+                          const std::function<void(const tessera_result&)>& take) {
+  // The count may pass the last shard that a cursor can name.
+  const auto take_shard = [&]() -> std::optional<uint64_t> {
+    const uint32_t shard = next_shard++;
+    return shard < kMaxShards ? std::optional(std::bit_cast<uint64_t>(Cursor{.shard = shard})) : std::nullopt;
+  };
+  for (std::optional<uint64_t> cursor = take_shard(); cursor && !crew.stopping();) {
+    const tessera_result& page = read_page(*cursor, true);
+    const uint64_t next = page.cursor;
+    take(page);
+    if (next == 0) break;
+    cursor = cursor_shard(next) == cursor_shard(*cursor) ? next : take_shard();
+  }
 }
 
 void Session::get_all(std::span<const std::string> keys,

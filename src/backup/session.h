@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "backup/crew.h"
 #include "client/store.h"
 #include "net/loop.h"
 
@@ -21,6 +22,10 @@ class Session {
   std::span<const tessera_result> poll();
   // Gives the page of the scan at this cursor, and waits through a failover for it. It lasts like a result.
   const tessera_result& read_page(uint64_t cursor, bool with_values, Bytes prefix = {});
+  // Scans one shard after another with their values, in turn with other threads, until it meets the end. The
+  // value of a page has each entry's type.
+  void scan_shards(std::atomic<uint32_t>& next_shard, const Crew& crew,
+                   const std::function<void(const tessera_result&)>& take);
   // Gets the keys, which may be hidden, and waits through a failover for them. `take` is given each one's
   // position and its result, which is a head, a value or TESSERA_ABSENT.
   void get_all(std::span<const std::string> keys,

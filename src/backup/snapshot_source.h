@@ -16,6 +16,7 @@ class SnapshotSource final : public Source {
   const archiver::Snapshot& snapshot() const { return snapshot_; }
   uint64_t file_bytes() const override;
   bool next(Block& block) override;
+  void rewind() { next_ = 0; }
 
  private:
   // Every so many entries of a batch. With no shard, a run of the cut's entries.

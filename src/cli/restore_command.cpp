@@ -215,7 +215,8 @@ class Restoration {
         source_of(backup_, {Step::Kind::kLoadBackup}),
         source_of(archive_, {Step::Kind::kLoadArchive, Step::Kind::kAddArchivedIds}),
         !flags_.keep_existing && flags_.is_whole() && (flags_.overwrite || flags_.archives.empty()),
-        flags_.part.index};
+        flags_.part.index,
+        std::bind_front(&Origin::source_from_start, backup_)};
     // The archive's keys are mostly the backup's too.
     const uint64_t keys = job.backup != nullptr    ? backup_->keys()
                           : job.archive != nullptr ? archive_->keys()

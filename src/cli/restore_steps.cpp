@@ -1,5 +1,7 @@
 #include "cli/restore_steps.h"
 
+#include <iostream>
+
 #include "backup/failure.h"
 #include "backup/filtered_source.h"
 #include "cli/archive_notes.h"
@@ -52,6 +54,7 @@ void StepTaker::take(const recovery::Plan& plan) {
     switch (step.kind) {
       case Kind::kLoadBackup:
         load(step, *job_.backup);
+        if (plan.has(Kind::kSettle)) mend_collections(step);
         if (plan.load) note([&](recovery::Loads& loads) { loads.end(*plan.load, job_.part); });
         break;
       case Kind::kLoadArchive:
@@ -90,6 +93,15 @@ void StepTaker::load(const Step& step, Source& source) {
   };
   FilteredSource share(source, passes, replaces);
   restore(client, share, job_.threads, replaces || step.manner == Manner::kAll, loss_.number != 0, tally_);
+}
+
+// Only a whole backup shows whether it has their pages, or their keys at all.
+void StepTaker::mend_collections(const Step& step) const {
+  const ClientSettings client = settings_for(step.manner, job_.config.client, loss_);
+  if (client.replaces || loss_.spec.level < kCollectionsLevel) return;
+  const uint64_t count =
+      restore_lost_collections(client, job_.reopen_backup, std::bind_front(&Step::has, &step), job_.threads);
+  if (count > 0) std::cout << count << " collections had lost pages, and are now as the backup has them\n";
 }
 
 void StepTaker::note(const std::function<void(recovery::Loads&)>& change) const {

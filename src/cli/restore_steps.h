@@ -18,6 +18,7 @@ class StepTaker {
     // Deleted keys forget their request ids too, as in a rollback.
     bool sweeps_ids = false;
     uint32_t part = 0;
+    std::function<Source&()> reopen_backup;
   };
 
   StepTaker(Job job, const cli::OpenLoss& loss) : job_(std::move(job)), loss_(loss) {}
@@ -30,6 +31,7 @@ class StepTaker {
  private:
   void load(const recovery::Step& step, Source& source);
   void note(const std::function<void(recovery::Loads&)>& change) const;
+  void mend_collections(const recovery::Step& step) const;
   void add_ids(const recovery::Step& step);
 
   Job job_;

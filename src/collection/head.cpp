@@ -53,6 +53,7 @@ PagedHead::PagedHead(Bytes head) {
   take_all(head, counts.claims, claims);
   for (size_t index = 0; index < kMostIndexes; ++index)
     changes[index] = Run(take(head, counts.run_bytes[index]));
+  if (!head.empty()) checked_loss = load<uint64_t>(take(head, sizeof checked_loss).data());
   if (!head.empty()) refuse_form();
 }
 
@@ -69,7 +70,7 @@ std::string PagedHead::begin_encoding(size_t more_bytes) const {
   const Counts counts{static_cast<uint32_t>(levels.size()), static_cast<uint32_t>(claims.size())};
   std::string head;
   head.reserve(kCountsAt + sizeof counts + bytes_in(levels).size() + bytes_in(claims).size() +
-               change_bytes() + more_bytes);
+               change_bytes() + sizeof checked_loss + more_bytes);
   head += kPaged;
   head.append(bytes_of(summary)).append(bytes_of(counts)).append(bytes_in(levels)).append(bytes_in(claims));
   return head;

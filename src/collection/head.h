@@ -2,6 +2,7 @@
 //
 //   whole  0 | a run of the entries
 //   paged  1 | Summary | Counts | each Level | each Claim | for each index a run of its latest changes
+//            | checked_loss, unless it is 0
 //
 // See "Collections" in docs/formats.md.
 #pragma once
@@ -77,6 +78,7 @@ struct PagedHead {  // NOLINT(bugprone-exception-escape): moving a small vector 
   boost::container::small_vector<Level, 16> levels;  // The newest first.
   boost::container::small_vector<Claim, 4> claims;
   std::array<Run, kMostIndexes> changes;
+  uint64_t checked_loss = 0;  // The accepted loss after which all its pages were found.
 
   PagedHead() = default;
   // Throws a Refusal unless the head has that form.
@@ -98,6 +100,7 @@ struct PagedHead {  // NOLINT(bugprone-exception-escape): moving a small vector 
       writer.finish();
       note_run(head, index, head.size() - origin);
     }
+    if (checked_loss != 0) head.append(bytes_of(checked_loss));
     return head;
   }
   std::string encode() const {

@@ -67,5 +67,67 @@ TEST_F(Pages, ComeBackOnlyForAHeadThatNeedsThem) {
       << "a restored page outlasts its head";
 }
 
+// Pages lie in blocks, and their heads in the log, whose servers survive.
+class LostPages : public testing::Test {
+ protected:
+  void run(const support::Arguments& words) const {
+    const support::Ran ran = cluster.tessera(words);
+    EXPECT_EQ(ran.code, 0) << words.front() << ": " << ran.err;
+  }
+
+  void grow(const std::string& key) {
+    for (uint32_t i = 0; i < kLength; ++i)
+      ASSERT_THAT(client.command("rpush", key, random_bytes(30'000, i)), is_ok());
+    client.flush();
+  }
+
+  void lose_blocks() const {
+    // They are held, so that they rebuild nothing between the deaths.
+    for (const char* node : {"keeper-0", "keeper-1"}) cluster.stop(node);
+    int killed = 0;
+    for (const nlohmann::json status = cluster.status();
+         const nlohmann::json& server : status.at("servers")) {
+      if (server.at("homes") == 0 && server.at("standbys") == 0 && ++killed <= 3)
+        cluster.restart(cluster.node_at(server.at("address")));
+    }
+    for (const char* node : {"keeper-0", "keeper-1"}) cluster.cont(node);
+  }
+
+  int64_t length_of(const char* key) const {
+    const auto all = Client({cluster.config()}).command("lrange", key, 0, -1);
+    EXPECT_THAT(all, is_ok()) << key;
+    return std::ssize(all.reply.items);
+  }
+
+  static constexpr int kLength = 100;
+  const support::LocalCluster cluster{{"--servers", "7", "--memory", "256MiB"}};
+  Client client{{cluster.config()}};
+};
+
+TEST_F(LostPages, StopPushesAndTakeTheirCollectionBackToTheBackup) {
+  const std::array keys{"mended", "paged", "small", "new", "put"};
+  for (const char* key : {"mended", "paged"}) grow(key);
+  for (const char* key : {"small", "put"}) ASSERT_THAT(client.command("rpush", key, "first"), is_ok());
+  const std::string file = cluster.dir() / "backup";
+  run({"backup", file});
+  for (const char* key : std::span(keys).subspan(1)) grow(key);
+  cluster.wait_for([](const nlohmann::json& status) { return status.at("log_bytes") == 0; });
+  run({"tune", "--fold-age-ms", "3600000", "--open-chunk-ms", "60000"});
+  for (const char* key : keys) ASSERT_THAT(client.command("rpush", key, "last"), is_ok());
+
+  lose_blocks();
+  run({"accept-loss", "--yes"});
+  for (const char* key : keys) EXPECT_THAT(client.command("rpush", key, "late"), ended(TESSERA_LOST)) << key;
+  ASSERT_THAT(client.put("put", "text"), is_ok());
+  run({"restore", file, "--keep-existing", "--without-archive"});
+  EXPECT_EQ(length_of("mended"), kLength + 1);
+  EXPECT_EQ(length_of("paged"), kLength);
+  EXPECT_EQ(length_of("small"), 1);
+  EXPECT_EQ(length_of("new"), 0);
+  EXPECT_EQ(client.get("put").value, "text");
+  for (const char* key : {"mended", "paged"}) EXPECT_THAT(client.command("rpush", key, "next"), is_ok());
+  run({"backup", file, "--overwrite"});
+}
+
 }  // namespace
 }  // namespace tessera

@@ -11,10 +11,18 @@ namespace {
 using collection::Page;
 using collection::PageId;
 
+constexpr size_t kMostMissedLevels = 4096;
+
 constexpr Cause kPageLost{TESSERA_LOST,
                           "a page of the collection is lost; restore the key, put it or delete it"};
 
 }  // namespace
+
+std::optional<collection::PagedHead> paged_head_in(const Reading& reading) {
+  const KeyContents& contents = reading.contents;
+  return contents.present && contents.type != TESSERA_STRING ? collection::PagedHead::in(contents.value)
+                                                             : std::nullopt;
+}
 
 PageHost::PageHost(Engine& engine, Cluster& its_cluster, Syncs& syncs)
     : cluster(its_cluster),
@@ -43,21 +51,46 @@ Task<> PageHost::fetch(Bytes name, PageId id, Time deadline, Fetch& result) {
   result = flight->result.value_or(Fetch{kNoAnswer});
 }
 
-Task<> PageHost::fly(std::string key, PageId id, std::shared_ptr<Flight> flight) {
+Task<PageHost::Fetch> PageHost::read_page(std::string key, PageId id) {
   const RequestBudget::Breadth breadth(engine_.budget(), 2);
   const Reading found = co_await read(key, usual_deadline());
-  Fetch& result = flight->result.emplace(found.cause);
+  Fetch result{found.cause};
   try {
-    if (found.cause.status == TESSERA_OK) {
+    if (found.cause.status == TESSERA_OK)
       result.page =
           std::make_shared<Page>(id, std::string(found.contents.present ? found.contents.value : ""));
-      cache->add(result.page, now_ms());
-    }
   } catch (const Refusal&) {
     result.cause = kPageLost;
   }
+  const std::pair level(id.level.low, id.level.high);
+  if (result.cause.status == TESSERA_LOST) {
+    if (missed_.size() >= kMostMissedLevels) missed_.clear();
+    missed_[level] = id.number;
+  } else if (const auto missed = missed_.find(level);
+             result.page && missed != missed_.end() && missed->second == id.number) {
+    missed_.erase(missed);
+  }
+  co_return result;
+}
+
+Task<> PageHost::fly(std::string key, PageId id, std::shared_ptr<Flight> flight) {
+  flight->result = co_await read_page(std::move(key), id);
+  if (flight->result->page) cache->add(flight->result->page, now_ms());
   flights_.erase(id);
   flight->landed.notify();
+}
+
+Task<> PageHost::look_for(Bytes name, PageId id, Cause& failure) {
+  const Fetch result = co_await read_page(key_of_page(name, id.level, id.number), id);
+  if (!result.page) failure = {result.cause.status, result.cause.message};
+}
+
+std::optional<PageId> PageHost::missed_page_of(const collection::PagedHead& head) const {
+  for (const collection::Level& level : head.levels) {
+    if (const auto missed = missed_.find({level.id.low, level.id.high}); missed != missed_.end())
+      return PageId{level.id, missed->second};
+  }
+  return std::nullopt;
 }
 
 Task<Cause> PageHost::write(std::unique_ptr<Submission> request, Time deadline) {
@@ -89,13 +122,14 @@ Task<> PageHost::put(Bytes name, std::shared_ptr<const Page> page, int64_t expir
   failure = kNoPagesInTime;
 }
 
-Task<Cause> PageHost::update(Bytes key, tessera_update_fn function, void* context) {
+Task<Cause> PageHost::update(Bytes key, tessera_update_fn function, void* context, Room room) {
   for (const Time deadline = usual_deadline();;) {
     auto request = std::make_unique<Submission>(TESSERA_UPDATE, 0, Record{.key = key},
                                                 KeyHash(key, cluster.geometry().hash_seed));
     request->update = function;
     request->update_context = context;
     request->keeps_expiry = true;
+    request->only_empties = room == Room::kAlways;
     Cause cause = co_await write(std::move(request), deadline);
     if (cause.status < kLacksPages) co_return cause;
     if (env.now() >= deadline) co_return kOutrun;

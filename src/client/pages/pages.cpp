@@ -28,11 +28,6 @@ constexpr Cause kNoRoom{
     "the cluster's memory is full, and the collection has taken all the removals that it can "
     "without new pages; delete keys or add servers"};
 
-std::optional<PagedHead> paged_head_in(const Reading& reading) {
-  const KeyContents& contents = reading.contents;
-  return contents.present && contents.type != TESSERA_STRING ? PagedHead::in(contents.value) : std::nullopt;
-}
-
 // A later release's head may name any page.
 bool has_unknown_form(const Reading& reading) {
   return reading.contents.present && reading.contents.type != TESSERA_STRING &&
@@ -58,11 +53,21 @@ Cause Pages::judge_run(Bytes name, Bytes head, bool memory_full) {
   if (want->pages.empty() && !awaits_room) return {};
   if (want->pages.empty() && memory_full) return kNoRoom;
   if (awaits_room) merges_.tend(name, head);
-  if (wanted_.size() >= kMostWantedKeys) wanted_.clear();
-  Wanted& wanted = wanted_[want->name];
+  Wanted& wanted = wanted_for(name);
   wanted.pages.insert(want->pages.begin(), want->pages.end());
   wanted.room = awaits_room;
   return kLacking;
+}
+
+Cause Pages::judge_change(Bytes name, Bytes head, uint64_t loss) {
+  if (host_.cluster.settings().restores || !checks_.is_due(head, loss)) return {};
+  wanted_for(name).check = loss;
+  return kLacking;
+}
+
+Pages::Wanted& Pages::wanted_for(Bytes name) {
+  if (wanted_.size() >= kMostWantedKeys) wanted_.clear();
+  return wanted_[std::string(name)];
 }
 
 size_t Pages::count_wanted(Bytes name) const {
@@ -74,6 +79,7 @@ Task<Cause> Pages::supply(Bytes name, Time deadline) {
   const auto found = wanted_.find(name);
   if (found == wanted_.end()) co_return Cause{};
   const Wanted wanted = std::move(wanted_.extract(found).mapped());
+  if (wanted.check) co_return co_await checks_.pass(std::string(name), *wanted.check, deadline);
   if (wanted.pages.empty()) {
     TESSERA_PROBE("write waited for room in its head");
     co_await merges_.progress().wait_at_most(kBetweenLooksForRoom);

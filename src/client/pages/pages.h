@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_set>
 
+#include "client/pages/checks.h"
 #include "client/pages/merges.h"
 #include "client/pages/suspect_levels.h"
 
@@ -23,6 +24,8 @@ class Pages {
   // After a run of commands on this stored head, which began with the cache's begin_run(). If this is not
   // TESSERA_OK, nothing of the run counts. With kLacksPages, supply() the key and run them again.
   Cause judge_run(Bytes name, Bytes head, bool memory_full);
+  // The same for a write that would leave this stored head with pages. `loss` is the spec's count.
+  Cause judge_change(Bytes name, Bytes head, uint64_t loss);
   size_t count_wanted(Bytes name) const;
   Task<Cause> supply(Bytes name, Time deadline);
   // The same pair for the copies that a transaction's function has asked for.
@@ -58,8 +61,10 @@ class Pages {
   struct Wanted {
     std::unordered_set<collection::PageId, collection::PageId::Hash> pages;
     bool room = false;
+    std::optional<uint64_t> check;  // For that loss.
   };
 
+  Wanted& wanted_for(Bytes name);
   Task<Cause> fetch_all(std::string name, std::vector<collection::PageId> pages, Time deadline);
   Task<> sweep_soon(std::string name, SuspectLevels levels);
   Task<Cause> copy_level(collection::LevelCopy& copy, Time deadline);
@@ -67,6 +72,7 @@ class Pages {
 
   PageHost host_;
   Merges merges_{host_};
+  Checks checks_{host_};
   std::map<std::string, Wanted, std::less<>> wanted_;
   std::set<std::pair<uint64_t, uint64_t>> sweeping_;  // The ids of levels.
   Scope tasks_;

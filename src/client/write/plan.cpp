@@ -139,6 +139,14 @@ Cause Planner::judge_run(const Submission& request) const {
   return given_.pages->judge_run(request.key(), state_.value, given_.memory_full);
 }
 
+// A write that replaces the pages needs none of them, and a merge changes no entry.
+Cause Planner::await_sound_pages(const Submission& request, const State& next) const {
+  const bool changes = next.value.data() != state_.value.data() || next.expires_at_ms != state_.expires_at_ms;
+  if (!changes || next.type == TESSERA_STRING || !collection::is_paged(next.value) || request.internal)
+    return {};
+  return given_.pages->judge_change(request.key(), state_.value, given_.cluster_losses);
+}
+
 inline void Planner::apply_plain(const Submission& request) {
   const bool marks = request.op == TESSERA_MARK;
   const RequestId* earlier = request.has_id ? remembered(request.id) : nullptr;
@@ -322,6 +330,9 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   const bool has_no_life = !request.keeps_expiry && request.expiry_is_relative && request.expires_at_ms <= 0;
   if (!next.present || has_no_life) next = {};
   if (const Cause refusal = check_format(next); refusal.status != TESSERA_OK) return refusal;
+  if (state_.type != TESSERA_STRING) [[unlikely]] {
+    if (const Cause lack = await_sound_pages(request, next); lack.status != TESSERA_OK) return lack;
+  }
   if (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms)
     plan_.expired_ms = std::max(plan_.expired_ms, std::exchange(next, {}).expires_at_ms);
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request

@@ -54,6 +54,7 @@ class Planner {
   Cause check_format(const State& next) const;
   Cause change(const Submission& request, State& next);
   Cause judge_run(const Submission& request) const;
+  Cause await_sound_pages(const Submission& request, const State& next) const;
   void prepare_head(bool for_command);
   void rehearse(const Submission& request);
   Cause change_collection(const Submission& request, State& next);

@@ -208,6 +208,50 @@ void a_missing_page_is_lost(Stage& stage) {
   expect(Auditor(stage).finds_only_named_pages(), "the other pages go with the key");
 }
 
+tessera_status push(Trader& trader, Bytes key) { return ask(trader, {"rpush", "more"}, key).status; }
+
+// Returns the key and the bytes of the page that "board" has lost. The writer still has it in its cache.
+std::pair<std::string, std::string> lose_a_lists_page(Stage& stage, Trader& game) {
+  Words words = adding(0, 40);
+  words.front() = "rpush";
+  for (const char* key : {"sound", "board"}) text_of(ask(game, words, key));
+  stage.await("its merges have ended", [&] { return game.store().is_tidy(); });
+  const collection::Level level = head_of(game).levels.back();
+  const std::string page = key_of_page("board", level.id, level.trees[0].first_leaf);
+  const std::string bytes = game.call(allow_hidden(step(TESSERA_GET, page))).value;
+  game.call(allow_hidden(step(TESSERA_DELETE, page)));
+  return {page, bytes};
+}
+
+// This is `push-passes-an-unaccepted-loss`.
+void a_push_passes_a_loss_that_is_not_yet_accepted(Stage& stage) {
+  Trader game(stage, small_pages());
+  lose_a_lists_page(stage, game);
+  expect(push(game, "board") == TESSERA_LOST, "a list that has lost a page takes no push");
+}
+
+void a_list_that_has_lost_a_page_takes_no_push(Stage& stage) {
+  Trader game(stage, small_pages());
+  const auto [page, bytes] = lose_a_lists_page(stage, game);
+  Trader reader(stage, small_pages());
+  expect(ask(reader, {"lpop"}).status == TESSERA_LOST, "a pop needs the page");
+  expect(push(reader, "board") == TESSERA_LOST, "a client that has missed a page pushes nothing");
+
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await("an epoch has begun since the loss",
+              [&] { return stage.view().spec.losses_accepted != 0 && stage.view().active; });
+  expect(push(game, "board") == TESSERA_LOST, "nor does any other, once a loss is accepted");
+  const Line line("board", {"rpush", "more"});
+  expect(game.call(Steps{step(TESSERA_PUT, "other", "new"), line.request()}).status == TESSERA_LOST,
+         "nor does a transaction");
+  expect(push(game, "sound") == TESSERA_OK, "a list that has all its pages goes on");
+
+  game.call(allow_hidden(step(TESSERA_PUT, page, bytes)));
+  expect(push(reader, "board") == TESSERA_OK && push(game, "board") == TESSERA_OK,
+         "so does the first, once its page is back");
+  expect(text_of(ask(reader, {"lrange", "79", "-1"})) == "m39;moremore", "it has just the confirmed pushes");
+}
+
 void a_slow_readers_pages_are_merged_away(Stage& stage) {
   Trader game(stage, small_pages());
   Trader reader(stage, small_pages());
@@ -431,6 +475,15 @@ std::vector<Story> page_stories() {
       {"APagedListAnswersAsAWholeOne", pages_answer_as_a_whole_head_does<TESSERA_LIST>, kRoomy},
       {"ABoardKeepsEachIncrementThroughAFailover", a_board_keeps_each_increment_through_a_failover, kRoomy},
       {"AMissingPageIsLost", a_missing_page_is_lost, kRoomy},
+      {"AListThatHasLostAPageTakesNoPush",
+       a_list_that_has_lost_a_page_takes_no_push,
+       kRoomy,
+       {"pushes_pass_a_lost_page"}},
+      {"APushPassesALossThatIsNotYetAccepted",
+       a_push_passes_a_loss_that_is_not_yet_accepted,
+       kRoomy,
+       {},
+       "takes no push"},
       {"ASlowReadersPagesAreMergedAway",
        a_slow_readers_pages_are_merged_away,
        kRoomy,
