@@ -149,6 +149,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [The fleet](the-fleet.md)
 - [Where the fleet's time goes](where-the-time-goes.md)
 - [Five billion keys on 40 servers](five-billion-keys.md)
+- [One group of the fleet](one-group-of-the-fleet.md)
 
 ## Backups and the archive
 
