@@ -27,7 +27,7 @@ In 3 more seeds at 92% the shard was full before the fault. The trial was not ke
 
 - **Nothing is cleaned while a dropped copy is retired,** which lasted 70 to 150 s at this size. A shard that is overdrawn then, or becomes so, folds nothing until the index has been copied. One server's death is enough, if a shard is nearly full and is being overwritten. That is the last column: letting such shards fold removed all those failures. It was not adopted, because those folds would take the room that the rebuild needs. At level 5 such a shard [now cleans](cleaning-beside-a-retired-copy.md).
 - Fold notes stay in the log for that time too, about 20 bytes for each folded record. By arithmetic, 10 million fill a log of 256 MiB. That was not seen.
-- One shard's change of group should not move three quarters of the shards. Keepers of two releases must divide alike, so a change needs care.
+- At level 4 one shard's change of group still moves three quarters of the shards, since keepers of two releases must divide alike. From level 5 they divide the places of equal groups (`Places`). Of 80 shards and 17 keepers, such a change then moves none in a new cluster, and at most 16 in one that has grown. Ignoring the groups would have moved none in either, but would put more of one group on one keeper. A new or emptied group still deals afresh, and so does the upgrade of a grown cluster.
 - A drain that was taken back after 5 s cost the affected shards two or three copies of their index.
 
 ## 2. Full at 4.01 billion keys

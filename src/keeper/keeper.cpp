@@ -124,7 +124,7 @@ class Keeper::Impl {
   struct Sharing {
     std::optional<uint32_t> own_seat;
     Seats seats;
-    std::vector<uint32_t> groups;
+    Places places;
 
     friend bool operator==(const Sharing&, const Sharing&) = default;
   };
@@ -344,7 +344,7 @@ class Keeper::Impl {
   void share_shards(const Spec& spec) {
     const std::optional<uint32_t> seat = pulses_->seat();
     if (!seat && !is_blind_) return;
-    const Sharing sharing{is_blind_ ? std::nullopt : seat, pulses_->fittest_seats(), groups_to_divide(spec)};
+    const Sharing sharing{is_blind_ ? std::nullopt : seat, pulses_->fittest_seats(), Places(spec)};
     const auto is_relieved = [](const auto& entry) {
       return entry.second.tenure.relieved || entry.second.let_go_at != Time::max();
     };
@@ -352,7 +352,7 @@ class Keeper::Impl {
         std::ranges::none_of(workers_, is_relieved))
       return;
     const std::vector<uint32_t> owners =
-        sharing.own_seat ? divide_shards(sharing.groups, sharing.seats) : std::vector<uint32_t>();
+        sharing.own_seat ? divide_shards(sharing.places, sharing.seats) : std::vector<uint32_t>();
     // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
     // again.
     for (auto& [shard, worker] : workers_) {

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+
+#include "format/offspring.h"
 
 namespace tessera {
 namespace {
@@ -16,8 +19,9 @@ std::vector<uint32_t> groups_of(uint32_t shards) {
 }
 
 // The most shards of one group that any keeper has.
-uint32_t most_together(const std::vector<uint32_t>& groups, const Seats& seats) {
-  const std::vector<uint32_t> owners = divide_shards(groups, seats);
+uint32_t most_together(const Spec& spec, const Seats& seats) {
+  const std::vector<uint32_t>& groups = spec.shard_groups;
+  const std::vector<uint32_t> owners = divide_shards(Places(spec), seats);
   std::map<std::pair<uint32_t, uint32_t>, uint32_t> counts;
   uint32_t most = 0;
   for (size_t shard = 0; shard < groups.size(); ++shard)
@@ -25,19 +29,72 @@ uint32_t most_together(const std::vector<uint32_t>& groups, const Seats& seats) 
   return most;
 }
 
-TEST(Division, AGroupsShardsGoToDifferentKeepers) {
-  Spec grown{.geometry = {.shards = 128}};
-  for (uint32_t group = 0; group < 16; ++group) {
-    grown.servers.push_back({.group = group});
-    assign_shards(grown);
+Spec created(uint32_t shards, uint32_t level = kLatestLevel) {
+  return {.level = level, .geometry = {.shards = shards}, .shard_groups = groups_of(shards)};
+}
+
+// One group at a time.
+Spec grown(uint32_t shards, uint32_t level = kLatestLevel) {
+  Spec spec{.level = level, .geometry = {.shards = shards}};
+  for (uint32_t group = 0; group < shards / 8; ++group) {
+    spec.servers.push_back({.group = group});
+    assign_shards(spec);
   }
-  for (const auto& groups : {groups_of(32), groups_of(128), groups_to_divide(grown)}) {
+  return spec;
+}
+
+Seats row_of(uint32_t keepers) {
+  Seats seats;
+  while (seats.size() < keepers) seats.emplace(seats.size(), kMaxShards);
+  return seats;
+}
+
+// The most shards that get another keeper when any one changes its group.
+size_t most_moved(const Spec& spec, const Seats& seats) {
+  const std::vector<uint32_t> before = divide_shards(Places(spec), seats);
+  size_t most = 0;
+  for (size_t shard = 0; shard < before.size(); ++shard) {
+    for (uint32_t group = 0; group < before.size() / 8; ++group) {
+      Spec changed = spec;
+      changed.shard_groups[shard] = group;
+      const std::vector<uint32_t> after = divide_shards(Places(changed), seats);
+      size_t moved = 0;
+      for (size_t each = 0; each < before.size(); ++each) moved += before[each] != after[each] ? 1 : 0;
+      most = std::max(most, moved);
+    }
+  }
+  return most;
+}
+
+TEST(Division, AShardsChangeOfGroupMovesFewOthers) {
+  EXPECT_GE(most_moved(created(80, 4), row_of(17)), 60);
+  EXPECT_EQ(most_moved(created(80), row_of(17)), 0);
+  EXPECT_LE(most_moved(grown(80), row_of(17)), 16);
+}
+
+TEST(Division, Level4HasThatOfRelease040AndAnUpgradeOfANewClusterMovesNothing) {
+  const Seats seats = row_of(17);
+  EXPECT_EQ(divide_shards(Places(grown(80, 4)), seats), divide_shards(grown(80).shard_groups, seats));
+  EXPECT_EQ(Places(created(80, 4)), Places(created(80)));
+}
+
+TEST(Division, EachShardHasAPlaceOfItsOwnAndASplitsParentsKeepTheirs) {
+  for (Spec spec = grown(40); spec.shard_groups.size() <= 160; add_shards(spec, 2 * spec.shards())) {
+    const std::vector<uint32_t> places = Places(spec).of_shard;
+    EXPECT_EQ(std::set(places.begin(), places.end()).size(), places.size());
+    EXPECT_EQ(std::ranges::max(places), places.size() - 1);
+    EXPECT_EQ(std::vector(places.begin(), places.begin() + 40), Places(grown(40)).of_shard);
+  }
+}
+
+TEST(Division, AGroupsShardsGoToDifferentKeepers) {
+  for (const Spec& spec : {created(32), created(128), grown(128), grown(128, 4)}) {
     for (Seats all = {{0, 128}, {1, 128}}; all.size() <= 20; all.emplace(all.size(), 128)) {
       const uint32_t even = divide_up(8, all.size());
-      EXPECT_LE(most_together(groups, all), std::has_single_bit(all.size()) ? even : even + 1) << all.size();
+      EXPECT_LE(most_together(spec, all), std::has_single_bit(all.size()) ? even : even + 1) << all.size();
       Seats left = all;
       left.erase(0);
-      EXPECT_LE(most_together(groups, left), divide_up(8, left.size()) + 1) << all.size();
+      EXPECT_LE(most_together(spec, left), divide_up(8, left.size()) + 1) << all.size();
     }
   }
 }

@@ -1,12 +1,16 @@
 #include "keeper/membership/division.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
+#include <set>
 
 #include "base/check.h"
 
 namespace tessera {
 namespace {
+
+constexpr uint32_t kPlacesLevel = 5;
 
 // Which shards each seat has. Keepers of different releases must break ties in the same order.
 class Deal {
@@ -86,6 +90,35 @@ class Deal {
   std::vector<Share> shares_;
 };
 
+// As in a new cluster whose groups are alike, so that its division is that of level 4.
+std::vector<uint32_t> even_groups(std::span<const uint32_t> actual) {
+  const std::set<uint32_t> numbers(actual.begin(), actual.end());
+  std::vector<uint32_t> even;
+  for (size_t left = numbers.size(); const uint32_t number : numbers)
+    even.insert(even.end(), divide_up(actual.size() - even.size(), left--), number);
+  return even;
+}
+
+// A shard prefers the place of its own number in its own group, then any in that group, and then any at all.
+std::vector<uint32_t> take_places(std::span<const uint32_t> actual, std::span<const uint32_t> even) {
+  std::vector<uint32_t> taken(actual.size());
+  std::iota(taken.begin(), taken.end(), 0);
+  std::vector<uint32_t> vacant = taken;
+  std::erase_if(vacant, [&](uint32_t place) { return actual[place] == even[place]; });
+  std::vector<uint32_t> left;
+  for (const uint32_t shard : std::vector(vacant)) {
+    const auto place = std::ranges::find(vacant, actual[shard], [&](uint32_t each) { return even[each]; });
+    if (place == vacant.end()) {
+      left.push_back(shard);
+      continue;
+    }
+    taken[shard] = *place;
+    vacant.erase(place);
+  }
+  for (size_t i = 0; i < left.size(); ++i) taken[left[i]] = vacant[i];
+  return taken;
+}
+
 }  // namespace
 
 std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seats& seats) {
@@ -100,12 +133,28 @@ std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seat
   return owners;
 }
 
-std::vector<uint32_t> groups_to_divide(const Spec& spec) {
-  std::vector<uint32_t> groups = spec.shard_groups;
+Places::Places(const Spec& spec) : groups(spec.shard_groups), of_shard(groups.size()) {
+  std::iota(of_shard.begin(), of_shard.end(), 0);
+  const size_t movable = spec.splits_from != 0 ? spec.splits_from : groups.size();
+  if (spec.level >= kPlacesLevel) {
+    const std::span actual = std::span(spec.shard_groups).first(movable);
+    const std::vector<uint32_t> even = even_groups(actual);
+    const std::vector<uint32_t> taken = take_places(actual, even);
+    for (size_t shard = 0; shard < groups.size(); ++shard) {
+      groups[shard] = even[shard % movable];
+      of_shard[shard] = (shard / movable * movable) + taken[shard % movable];
+    }
+  }
   // The shards that a split has yet to make are no work, so the others must be dealt evenly by themselves.
-  for (size_t shard = spec.splits_from; spec.splits_from != 0 && shard < groups.size(); ++shard)
-    groups[shard] += std::bit_width(shard / spec.splits_from) * kMaxShards;
-  return groups;
+  for (size_t shard = movable; shard < groups.size(); ++shard)
+    groups[shard] += std::bit_width(shard / movable) * kMaxShards;
+}
+
+std::vector<uint32_t> divide_shards(const Places& places, const Seats& seats) {
+  const std::vector<uint32_t> of_places = divide_shards(places.groups, seats);
+  std::vector<uint32_t> owners = places.of_shard;
+  for (uint32_t& owner : owners) owner = of_places[owner];
+  return owners;
 }
 
 }  // namespace tessera

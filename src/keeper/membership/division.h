@@ -22,7 +22,20 @@ using Seats = std::map<uint32_t, uint32_t>;  // For each, the most shards that i
 // they go to different keepers as far as those rules allow.
 std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seats& seats);
 
-// The `groups` for that.
-std::vector<uint32_t> groups_to_divide(const Spec& spec);
+// All that the division takes from the spec.
+//
+// Any change of `groups` moves most shards. So from level 5 on, keepers divide the places of groups of equal
+// size, and each shard has a place, if possible one of its own group's. A shard's change of group then moves
+// few others, or none.
+struct Places {
+  explicit Places(const Spec& spec);
+  Places() = default;
+  friend bool operator==(const Places&, const Places&) = default;
+
+  std::vector<uint32_t> groups;  // Of each place.
+  std::vector<uint32_t> of_shard;
+};
+
+std::vector<uint32_t> divide_shards(const Places& places, const Seats& seats);
 
 }  // namespace tessera
