@@ -1,5 +1,7 @@
 #include "gateway/worker.h"
 
+#include <pthread.h>
+
 #include "gateway/heap.h"
 
 namespace tessera::gateway {
@@ -58,6 +60,8 @@ std::optional<std::string> Worker::problem() const {
 }
 
 void Worker::run(Client client) {
+  // Nobody cancels it. Each call of the library would otherwise turn that off and on, by two atomic writes.
+  ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
   Scope chores;
   {
     // Closed before the chores go, because requests in flight point into them.

@@ -102,8 +102,8 @@ Task<tessera_result> Backend::ask(tessera_request request) {
 void Backend::poll() {
   poll_time_ms_ = client_.time_ms();
   const Results results = client_.poll();
-  poll_time_ms_.reset();
   if (!results.empty()) {
+    poll_time_ms_ = client_.time_ms();  // A time from before a value was written would lengthen its TTL.
     for (const Place& place : line_) place.wake->soon();
   }
   // Room is made only afterwards, so that a walk's next page does not go before those in the line.
@@ -114,6 +114,7 @@ void Backend::poll() {
     scanned_keys += waiter.scanned_keys_;
     waiter.on_result(result);
   }
+  poll_time_ms_.reset();
   scanned_keys_ -= scanned_keys;
   if (poll_.armed()) return;  // A waiter has submitted more.
   if (const auto due = client_.poll_due()) poll_.after(*due);

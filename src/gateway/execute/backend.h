@@ -86,8 +86,9 @@ class Backend {
   Client client_;
   Courier& courier_;
   Timer poll_;
-  std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
-  size_t scanned_keys_ = 0;              // By the scans in flight.
+  // For update functions, which must not call the client, and then for all the results of that poll.
+  std::optional<int64_t> poll_time_ms_;
+  size_t scanned_keys_ = 0;  // By the scans in flight.
   std::array<Duration, 3> probes_{};
   std::optional<Duration> best_probe_;
   List<Place> line_;
