@@ -17,6 +17,8 @@ class Cell {
   void load(const tessera_item& item);
   // The item then points into this cell, or at what the cell was given, until the next load().
   tessera_action store(tessera_item& item) const;
+  // Frees its memory. It is of no use until the next load().
+  void release() { owned_.reset(); }
 
   bool present() const { return present_; }
   uint32_t type() const { return type_; }

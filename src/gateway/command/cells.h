@@ -45,8 +45,9 @@ class Cells {
     loaded_bytes_ = loaded_bytes;
     undecided_ = false;
   }
+  // The cells stay for the next load(), which saves making them.
   void release() {
-    cells_.clear();
+    for (Cell& cell : cells_) cell.release();
     charge_ = {};
   }
 

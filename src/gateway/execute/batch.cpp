@@ -23,6 +23,16 @@ size_t value_bytes(Cells::Items items) {
   return bytes;
 }
 
+tessera_item item_of(const tessera_result& answer, int64_t now_ms) {
+  tessera_item item{};
+  item.present = answer.status == TESSERA_OK || is_head(answer) ? 1 : 0;
+  item.reserved_type = static_cast<uint32_t>(answer.counter);
+  item.value = answer.value;
+  item.expires_at_ms = answer.expires_at_ms;
+  item.latest_ms = now_ms;
+  return item;
+}
+
 }  // namespace
 
 void Batch::run_without_key(Call call, Session& session) {
@@ -254,19 +264,17 @@ void Batch::store(Cells::Items items) {
 
 void Batch::run_on_answer(const tessera_result& result) {
   const int64_t now_ms = way_ == Way::kBlind ? 0 : session_->now_ms();
-  boost::container::small_vector<tessera_item, 1> items(key_count());
-  boost::container::small_vector<tessera_item*, 1> pointers;
-  for (tessera_item& item : items) {
-    const tessera_result step = key_count() > 1 ? tessera_step_result(&result, pointers.size()) : result;
-    item.present = step.status == TESSERA_OK || is_head(step) ? 1 : 0;
-    item.reserved_type = static_cast<uint32_t>(step.counter);
-    item.value = step.value;
-    item.expires_at_ms = step.expires_at_ms;
-    item.latest_ms = now_ms;
-    pointers.push_back(&item);
-  }
   collection_context.pages->begin_run();
-  run({pointers.data(), pointers.size()});
+  if (key_count() == 1) {
+    tessera_item item = item_of(result, now_ms);
+    run(std::array{&item});
+  } else {
+    std::vector<tessera_item> items(key_count());
+    std::vector<tessera_item*> pointers(key_count());
+    for (size_t i = 0; i < key_count(); ++i)
+      pointers[i] = &(items[i] = item_of(tessera_step_result(&result, i), now_ms));
+    run(pointers);
+  }
   lacked_pages_ = way_ == Way::kRead && collection_context.pages->has_missed();
   if (!lacked_pages_) return;
   // This stands if its owner does not ask again.

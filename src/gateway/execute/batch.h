@@ -93,32 +93,34 @@ class Batch {
   void store(Cells::Items items);
   void run_on_answer(const tessera_result& result);
 
+  // What every answer looks at comes first, since hundreds of batches wait at once and leave the cache.
   Session* session_ = nullptr;
   Account* memory_ = nullptr;
-  Sending sending_;
-  std::string request_id_;
+  std::string replies_;
+  uint32_t status_ = TESSERA_OK;
+  // Why the last run ended without replies. `replies_` then has the error's text.
+  uint32_t gave_up_ = TESSERA_OK;
   Form form_ = Form::kOneKey;
-  Footprint footprint_;
-  Cells cells_;
   Way way_ = Way::kRead;
   bool is_put_ = false;
   bool repeats_in_vain_ = false;
-  size_t room_ = kMaxReplyBytes;
-  std::vector<tessera_request> steps_;  // Of a transaction.
-
-  uint64_t draws_ = 0;  // The seed of each run.
   bool lacked_pages_ = false;
+  bool is_aborted_ = false;  // The last run has found that a watched key has been written.
+  bool repeated_ = false;
+
+  Charge replies_charge_;
+  size_t room_ = kMaxReplyBytes;
+  uint64_t draws_ = 0;  // The seed of each run.
+  Sending sending_;
+  std::string request_id_;
+  Footprint footprint_;
+  Cells cells_;
 
   // Of the last run.
-  bool is_aborted_ = false;        // A watched key has been written.
-  uint32_t gave_up_ = TESSERA_OK;  // Why it ended without replies. `replies_` then has the error's text.
   std::optional<Bytes> changed_key_;
   Posts posts_;
 
-  uint32_t status_ = TESSERA_OK;
-  bool repeated_ = false;
-  std::string replies_;
-  Charge replies_charge_;
+  std::vector<tessera_request> steps_;  // Of a transaction.
 };
 
 }  // namespace tessera::gateway

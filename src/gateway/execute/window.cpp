@@ -175,9 +175,11 @@ void Window::note_running(Operation& operation) {
 
 void Window::finish(Operation& operation, const tessera_result& result, size_t room) {
   if (order_->on_result(operation, result)) operation.batch.finish(result, room);
-  if (operation.batch.writes() && running_ == 1 && !failed(result.status))
-    session_.shared.runs.note_single_write(session_.channel.env().now() - operation.submitted_at);
-  operation.flight.end();
+  if (operation.batch.writes()) {
+    if (running_ == 1 && !failed(result.status))
+      session_.shared.runs.note_single_write(session_.channel.env().now() - operation.submitted_at);
+    operation.flight.end();
+  }
   operation.done = true;
   --running_;
   const size_t reply_bytes = operation.batch.replies().size();

@@ -16,34 +16,34 @@ namespace tessera::gateway {
 
 class Window;
 
-// One command on one of its keys.
+// One command on one of its keys. Its small fields lie together, and what only writes use comes last.
 struct Operation final : Waiter {
   Window* window = nullptr;
   const Command* command = nullptr;
+  Operation* follower = nullptr;  // The next read that shares this one's answer.
+  uint64_t arrival = 0;           // Counts the connection's reads from its socket.
+  Time submitted_at;
+  size_t reply_bytes = 0;
   bool last = false;   // Of its command.
   bool whole = false;  // Its command has no other key.
-  OwnedArgs args;
-  Batch batch;
-  Errand errand{batch, *this};
   bool is_errand = false;
-  uint64_t arrival = 0;  // Counts the connection's reads from its socket.
-  Time submitted_at;
   bool done = false;
   bool put_off = false;  // A read whose answer had no room. It is asked again when its turn has come.
   bool fetches = false;
-  Ledger::Flight flight;
-  size_t reply_bytes = 0;
 
   // For RedisOrder.
+  bool repeats_key = false;   // The command before it reads only the same key.
   uint64_t asked_at = 0;      // When it last went to the store, on that order's clock.
   uint64_t answered_at = 0;   // When it first got the answer that it has.
   tessera_version version{};  // Of that answer, if it has one.
-  bool repeats_key = false;   // The command before it reads only the same key.
 
   // For KeyOrder.
   uint64_t key_hash = 0;
 
-  Operation* follower = nullptr;  // The next read that shares this one's answer.
+  OwnedArgs args;
+  Batch batch;
+  Ledger::Flight flight;
+  Errand errand{batch, *this};
 
   void on_result(const tessera_result& result) override;
 };
