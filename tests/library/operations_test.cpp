@@ -93,6 +93,29 @@ TEST_F(Operations, AGetIfChangedSendsOnlyWhatIsNew) {
   EXPECT_THAT(client.call(Request::put("k", "v").if_changed({})), ended(TESSERA_INVALID));
 }
 
+// Such a value has the attempt's id for its version, which its slot does not show.
+TEST_F(Operations, AGetIfChangedSendsWhatATransactionWroteOnlyOnce) {
+  Client other = open();
+  std::map<std::string, tessera_version> known;
+  tessera_version first{};
+  for (const std::string value : {"old", "new"}) {
+    ASSERT_THAT(other.commit({Request::put("plain", value),
+                              Request::put("brief", value).expire_after(std::chrono::hours(1))}),
+                is_ok());
+    ASSERT_EQ(other.flush(std::chrono::minutes(1)), 0);
+    for (const std::string key : {"plain", "brief"}) {
+      const Answer fresh = client.call(Request::get(key).if_changed(known[key]));
+      EXPECT_TRUE(!fresh.repeated && fresh.value == value) << key;
+      known[key] = fresh.version;
+      const Answer again = client.call(Request::get(key).if_changed(fresh.version));
+      EXPECT_TRUE(again.found() && again.repeated && again.value.empty()) << key;
+      EXPECT_TRUE(again.version == fresh.version && again.expires_at_ms == fresh.expires_at_ms) << key;
+      EXPECT_EQ(client.call(Request::get(key).if_changed(first)).value, value) << "another caller is behind";
+    }
+    first = known["plain"];
+  }
+}
+
 TEST_F(Operations, AMarkGivesAnAbsentKeyAVersionUntilItIsWritten) {
   Client other = open();
   const auto mark = [](Client& by) { return by.call(Request::mark("k", 1h)).version; };

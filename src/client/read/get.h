@@ -103,6 +103,7 @@ class Get final : public Row {
   void after_slots();
   void find_candidates(SlotIndex first_index, const char* words, uint32_t places);
   void examine_candidate();
+  bool candidate_has(tessera_version version);
   bool answers_without_reading();
   void read_record();
   void read_horizon(Round& round);

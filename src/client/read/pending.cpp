@@ -35,6 +35,10 @@ void Get::after_unknown_write(Cause cause) {
     end_sight(cause, seen.stamp);
     return true;
   }
+  // What an intent shows can change while its slot stays the same.
+  if (extras_ && extras_->known_version && record.kept_version != Word{} && !record.ghost &&
+      !is_pending(record))
+    cluster().hints().note_shown(hash_, candidate_.slot.version(), record.kept_version);
   if (!is_pending(record) && type_in(record.extensions) != TESSERA_STRING) {
     answer_with(contents_of(record, guard_of(record)), version_of(shard().geometry(), candidate_, record),
                 bytes);
