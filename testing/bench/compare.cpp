@@ -43,6 +43,7 @@ std::vector<Case> make_cases(const Job& main_job) {
   add("poisson", main_job).job.shape = Shape::kPoisson;
   add("uniform", main_job).job.zipf = 0;
   add("half-writes", main_job).job.reads = 0.5;
+  add("mixed-sizes", main_job).job.shift_seconds = 2;
   add("fleet-tick", main_job).job.rate = main_job.clients * kFleetRateOfAClient;
   cases.back().size = Size::kGroup;
   for (const auto& [name, shape] : {std::pair("window", Shape::kClosed), {"batch", Shape::kBatch}}) {
