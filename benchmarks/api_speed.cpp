@@ -29,6 +29,17 @@ void measure(const Batch& batch, const std::function<void(const Batch&)>& run) {
               static_cast<double>(std::clock() - cpu_start) * 1e6 / CLOCKS_PER_SEC / operations);
 }
 
+// Runs a batch to its end. A busy client takes more once it has been polled. `poll` returns how many ended.
+void run_polled(const Batch& batch, auto submit, auto poll) {
+  size_t left = batch.size();
+  for (const Request& request : batch) {
+    tessera_status status = TESSERA_OK;
+    while ((status = submit(request)) == TESSERA_BUSY) left -= poll();
+    require(status == TESSERA_OK, "submit");
+  }
+  while (left > 0) left -= poll();
+}
+
 tessera_action rewrite(void* /*context*/, tessera_item* const* items, size_t count) {
   for (size_t i = 0; i < count; ++i) items[i]->action = TESSERA_WRITE;
   return TESSERA_WRITE;
@@ -83,24 +94,23 @@ int main() {
   require(tessera_open(&options, &raw, error.data(), error.size()) == TESSERA_OK, error.data());
   std::vector<tessera_result> results(256);
   print_rows("C", [&](const Batch& batch) {
-    for (const tessera_request& request : batch)
-      require(tessera_submit(raw, &request) == TESSERA_OK, "submit");
-    for (size_t left = batch.size(); left > 0;) {
+    const auto poll = [&] {
       const size_t count = tessera_poll(raw, results.data(), results.size(), -1);
-      for (size_t i = 0; i < count; ++i, --left) require(results[i].status == TESSERA_OK, results[i].message);
-    }
+      for (size_t i = 0; i < count; ++i) require(results[i].status == TESSERA_OK, results[i].message);
+      return count;
+    };
+    run_polled(batch, [&](const tessera_request& request) { return tessera_submit(raw, &request); }, poll);
   });
   tessera_close(raw);
 
   tessera::Client client({.value_cache_bytes = -1});
   print_rows("C++ poll", [&](const Batch& batch) {
-    for (const Request& request : batch) require(client.submit(request) == TESSERA_OK, "submit");
-    for (size_t left = batch.size(); left > 0;) {
-      for (const tessera_result& result : client.poll(tessera::Client::kWhileInFlight)) {
-        require(result.status == TESSERA_OK, result.message);
-        --left;
-      }
-    }
+    const auto poll = [&] {
+      const auto ended = client.poll(tessera::Client::kWhileInFlight);
+      for (const tessera_result& result : ended) require(result.status == TESSERA_OK, result.message);
+      return ended.size();
+    };
+    run_polled(batch, [&](const Request& request) { return client.submit(request); }, poll);
   });
   print_rows("C++ blocking", [&](const Batch& batch) {
     for (const tessera::Answer& answer : client.call_all(batch)) {
