@@ -219,3 +219,4 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Bugs found by reading the code](bugs-review.md)
 - [Leads that were tried](leads-tried.md)
 - [Following the manual](following-the-manual.md)
+- [The promises, checked against a record](promises-recorded.md)
