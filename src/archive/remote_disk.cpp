@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/session.h"
+#include "format/archive.h"
 
 namespace tessera::archiver {
 namespace {
@@ -55,7 +56,8 @@ std::optional<Bytes> body_of(Bytes reply) {
 }  // namespace
 
 Task<> serve_reads(Pipe& pipe, Disk& disk, uint64_t process) {
-  for (std::string reply(bytes_of(process));;) {
+  const Welcome welcome{process, kLatestLevel};
+  for (std::string reply(bytes_of(welcome));;) {
     pipe.send(reply);
     const std::optional<Bytes> message = co_await pipe.receive(kLongestSilence);
     if (!message) co_return;

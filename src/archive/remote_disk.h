@@ -9,7 +9,13 @@
 
 namespace tessera::archiver {
 
-// The archiver's end. It answers the Hello with `process`, which is random.
+// The answer to a reader's Hello. That of release 0.4.0 ends before the level.
+struct Welcome {
+  uint64_t process = 0;  // Random.
+  uint64_t level = 0;    // The highest of a cluster that the archiver can start cold.
+};
+
+// The archiver's end.
 Task<> serve_reads(Pipe& pipe, Disk& disk, uint64_t process);
 
 // The other end. It refuses to change anything.

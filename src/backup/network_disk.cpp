@@ -10,11 +10,13 @@ NetworkDisk::~NetworkDisk() {
   thread_.spawn([this](net::Loop&) { return hang_up(); });
 }
 
-std::string NetworkDisk::identity() try {
+std::optional<archiver::Welcome> NetworkDisk::welcome() try {
   list("");
-  return greeting_;
+  archiver::Welcome welcome;
+  greeting_.copy(mutable_bytes_of(welcome).data(), sizeof welcome);
+  return welcome;
 } catch (const archiver::Refusal&) {
-  return {};
+  return std::nullopt;
 }
 
 Task<> NetworkDisk::hang_up() { co_return idle_.clear(); }

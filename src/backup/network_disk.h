@@ -14,8 +14,8 @@ class NetworkDisk final : public archiver::RemoteDisk {
       : address_(std::move(address)), secret_(std::move(secret)) {}
   ~NetworkDisk() override;
 
-  // Bytes that no other archiver's process has. They are empty if it does not answer.
-  std::string identity();
+  // Empty if it does not answer.
+  std::optional<archiver::Welcome> welcome();
 
  private:
   using Take = std::function<void(Bytes)>;

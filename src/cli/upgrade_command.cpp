@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "admin/upgrade.h"
+#include "backup/network_disk.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/status_text.h"
@@ -17,9 +18,22 @@ struct Options {
   Waiting waiting;
 };
 
-void list(const OldPrograms& old) {
-  std::cout << (old.none() ? "No program of an earlier release is connected.\n"
-                           : "Programs of an earlier release are still connected:\n");
+// An archiver keeps no connection to the servers, so no count shows it. An old one would go on confirming
+// syncs, and could not load the cluster after a power cut.
+std::vector<std::string> describe_old_archivers(const Archiving& archiving, const Secret& secret) {
+  std::vector<std::string> lines;
+  for (const std::string& address : archiving.archivers) {
+    const std::optional<archiver::Welcome> welcome = backup::NetworkDisk(address, secret).welcome();
+    if (welcome && welcome->level >= kLatestLevel) continue;
+    lines.push_back("archiver " + address + (welcome ? "" : ", which does not answer and so may be one"));
+  }
+  return lines;
+}
+
+void list(const OldPrograms& old, const std::vector<std::string>& archivers) {
+  std::cout << (old.none() && archivers.empty() ? "No program of an earlier release is connected.\n"
+                                                : "Programs of an earlier release are still connected:\n");
+  for (const std::string& line : archivers) std::cout << "  " << line << '\n';
   for (const KeeperStatus& keeper : old.keepers)
     std::cout << fmt::format("  keeper {}, of release {}\n", keeper.name, keeper.heartbeat.release);
   for (const auto& [address, count] : old.connections)
@@ -39,8 +53,9 @@ void upgrade(const Options& options) {
   if (level < kLatestLevel) {
     OldPrograms old;
     admin.run([&](Operator& each) { return find_old_programs(each, old); });
-    list(old);
-    if (!old.none() && !options.force)
+    const auto archivers = describe_old_archivers(spec.archiving, admin.config().client.secret);
+    list(old, archivers);
+    if (!(old.none() && archivers.empty()) && !options.force)
       fail(kNotApplied, "restart those programs with this release, or fence them with --force");
     // Until then they await a backup, which a game that takes none should not learn from a power cut.
     if (spec.other_keys == OtherKeys::kUndeclared && !spec.archiving.archivers.empty() &&
