@@ -7,6 +7,7 @@
 #include <cmath>
 #include <set>
 
+#include "admin/cold_start.h"
 #include "admin/rack_goal.h"
 #include "admin/room_check.h"
 #include "admin/split.h"
@@ -176,6 +177,23 @@ std::string state_text(const ShardStatus& shard) {
   return shard.moving ? "moving" : "whole";
 }
 
+std::string remedy_text(const ClusterStatus& status) {
+  const auto is_given_up = [](const ShardStatus& shard) {
+    return !shard.has_new_losses() && (!shard.has_losses() || shard.losses_settled < shard.losses_accepted);
+  };
+  const bool is_accepted = std::ranges::all_of(status.shards, is_given_up);
+  const bool is_refilled = is_accepted && status.spec.refill.loss >= status.spec.losses_accepted;
+  std::string text = is_accepted ? "That loss is accepted. `tessera restore` ends it.\n"
+                                 : "If the servers are only paused or cut off, it all returns with them. If "
+                                   "not, see `tessera accept-loss` and `tessera restore`.\n";
+  // Only an archiver knows whether it has begun to, so this cannot say.
+  if (has_lost_everything(status) && !status.spec.archiving.archivers.empty() && !is_refilled)
+    text +=
+        "But after a power cut, just wait for an archiver to load the cluster, unless their logs say that "
+        "they cannot.\n";
+  return text;
+}
+
 }  // namespace
 
 std::string table(const std::vector<Row>& rows) {
@@ -297,15 +315,7 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
   if (const std::string unsafe = snapshots_text(status); !unsafe.empty())
     rows.push_back({"Snapshot", unsafe});
   const std::string losses = losses_text(status);
-  if (losses.empty()) return table(rows);
-  const auto is_given_up = [](const ShardStatus& shard) {
-    return !shard.has_new_losses() && (!shard.has_losses() || shard.losses_settled < shard.losses_accepted);
-  };
-  if (std::ranges::all_of(status.shards, is_given_up))
-    return table(rows) + "\nUnreadable:\n" + losses + "That loss is accepted. `tessera restore` ends it.\n";
-  return table(rows) + "\nUnreadable:\n" + losses +
-         "If the servers are only paused or cut off, it all returns with them. If not, see `tessera "
-         "accept-loss` and `tessera restore`.\n";
+  return table(rows) + (losses.empty() ? "" : "\nUnreadable:\n" + losses + remedy_text(status));
 }
 
 std::string servers_text(const ClusterStatus& status) {

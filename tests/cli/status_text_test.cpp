@@ -27,5 +27,18 @@ TEST(StatusText, SaysThatEtcdIsFillingFromHalfOfItsQuotaOn) {
               HasSubstr("FILLING: 1.0 GiB of 2.0 GiB; set ETCD_AUTO_COMPACTION_RETENTION"));
 }
 
+TEST(StatusText, SaysToWaitWhileAnArchiverMayLoadTheCluster) {
+  ClusterStatus status;
+  status.spec.losses_accepted = 1;
+  ShardStatus& shard = status.shards.emplace_back();
+  shard.awaits_restore = true;
+  shard.losses_accepted = 1;
+  EXPECT_THAT(summary_text(status, {}), Not(HasSubstr("wait for an archiver")));
+  status.spec.archiving.archivers = {"a:1"};
+  EXPECT_THAT(summary_text(status, {}), HasSubstr("wait for an archiver"));
+  status.spec.refill.loss = 1;
+  EXPECT_THAT(summary_text(status, {}), Not(HasSubstr("wait for an archiver")));
+}
+
 }  // namespace
 }  // namespace tessera::cli
