@@ -24,6 +24,7 @@ constexpr Cause kMayBeLost{TESSERA_UNKNOWN,
 void Syncs::start(Request request, KeyHash hash) {
   const auto sync = std::make_shared<Sync>(std::move(request), hash);
   if (sync->request.all_shards) sync->of_all = Need::kSaved;
+  sync->is_settled = sync->request.only_answered;
   add_waiters(sync);
 }
 

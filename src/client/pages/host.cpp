@@ -150,6 +150,7 @@ Task<bool> PageHost::sync(Bytes name) {
                 .deadline = usual_deadline(),
                 .since = engine_.abandoned().loss_marks().mark(),
                 .all_shards = true,
+                .only_answered = true,  // The others may be waiting for the merge that syncs here.
                 .errand = &errand},
                {name, cluster.geometry().hash_seed});
   if (countdown.left > 0) co_await countdown.zero.wait();
