@@ -50,6 +50,7 @@ Each writer here keeps so many puts of 4,000 bytes in flight for 20 s. Cells giv
 | Runs that are aligned powers of two | 25 | 958 | 1,731 |
 
 **So such a load can still fail.** What 1,800 writers hold in flight is then 115 to 350 MB for a shard, which a distant keeper takes 4 to 10 s to fold. Clients would have to accept less, or folds would have to overlap.
+`ACrowdOfDistantLoadersNeverLetsUp` is expected to fail so, with 30 writers and a log of 256 KiB. Three pass in `AFewDistantLoadersNeverLetUp`.
 
 **Wrong guess.** That lost races were the main cause. A wider reach alone made the steady loads worse, since more empty chunks then waited for the same folds.
 

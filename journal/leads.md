@@ -102,7 +102,6 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - No script tries `tessera upgrade` beside forgotten old programs, since no level is left to raise. `lib/roll.py` of `209b6c9d` has the checks for the next one.
 - Only the soak runs the tests of `no-backup-misses-damage-since-the-refill`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
 - 60,000 fresh seeds ran at `1b1f6bc5`, and seven failed. One of those is mended. So more seeds are likely to find more.
-- `GatewayOnCluster.StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest` got no value in 3 of 24 runs with four copies on three cores. It is untraced.
 - `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.
 - No test of CI shows that the value which a sync reads counts against `max_in_flight_mib`. In one run, 300 syncs of 1 MiB under a limit of 8 MiB peaked at 19 MiB.
 - An independent test has only read `37cd895f`, `80946b00`, `ae59c557` and `4cd7fe50`, and none has seen `af0f1450` or `e99f378e`.

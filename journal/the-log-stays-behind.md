@@ -56,6 +56,8 @@ With 75 MB of large values in the log and links of 100 Mbit/s, `busy-keeper-yiel
 - A second failover before the standby is complete, one after a lapse, a planned change of the home, and any at level 4.
 - A replay's headers and slots, at about a tenth of the bytes.
 
+Three stories are expected to fail for this. With 400 KB in the log, the pause moved 0.85 MB in `ALongLogStaysAsTheKeeperDiesWithTheHome`, 1.7 in `ALongLogStaysInASecondFailover` and 0.87 in `ALongLogStaysAsTheHomeIsDrained`. Their limit is 80 KB.
+
 **Costs.** A bit that has flipped in a value of the heir's log is now repaired after the pause, and a get waits for that. Batches read no standby's log while one is incomplete. An empty cut chunk is known by its first header alone, so damage there can hide a frame that was never acknowledged.
 
 ## What went wrong

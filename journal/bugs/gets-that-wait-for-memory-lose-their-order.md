@@ -27,3 +27,5 @@ Leaving out the copy still helped: a starved thread got through about 100 answer
 **Fix.** A get that has waited takes its room before it looks up. It gives it back if that try fails.
 
 **Test.** `Limits.GetsThatWaitForMemoryKeepTheirOrderAcrossHomes`, which failed in two of four runs without the fix.
+
+The gateway's test has since passed 24 runs of 24 with four copies on three cores, where it had failed three.

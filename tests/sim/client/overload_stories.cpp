@@ -3,6 +3,7 @@
 #include "sim/probes.h"
 #include "sim/races.h"
 #include "sim/rehashes.h"
+#include "sim/transaction/market.h"
 
 namespace tessera::sim {
 namespace {
@@ -296,6 +297,57 @@ void a_slow_writer_fills_half_of_an_unfolded_log(Stage& stage) {
   stage.world.run_for(20s);
 }
 
+// Far from the servers and the keeper, each loader keeps 16 puts in flight.
+template <size_t kLoaders>
+void distant_loaders_never_let_up(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 3000; });
+  Clients loaders(kLoaders);
+  for (ClientProcess*& loader : loaders) stage.get(*(loader = &stage.client("", 5s)), "sword");
+  stage.world.run_for(1s);
+  const Duration usual = std::exchange(stage.network.weather.latency, 70ms);
+  Flood flood(stage, loaders, 16, 400);
+  stage.world.run_for(12s);
+  stage.network.weather.latency = usual;
+  flood.stop();
+}
+
+// The link carries the puts in under four seconds, and each resize makes them begin again.
+template <bool kResizes>
+void puts_cross_a_narrow_link(Stage& stage) {
+  ClientProcess& client = stage.client("sword", 5s);
+  client.machine.link_bytes_per_ms = 40;
+  std::vector<Stage::Pending> puts;
+  for (int k = 0; k < 50; ++k) {
+    Request put = putting(key(k), std::string(400, 'v'));
+    put.timeout = 10s;
+    puts.push_back(stage.start(client, put));
+  }
+  while (kResizes && client.in_flight() > 0) {
+    stage.world.run_for(1s);
+    rehash(stage);
+  }
+  for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "every put crosses the link");
+  client.machine.link_bytes_per_ms = 0;
+}
+
+// Each of its frames waits for a chunk as if the transaction had only just arrived.
+template <size_t kKeys>
+void a_transaction_shares_a_tiny_log(Stage& stage) {
+  Trader trader(stage);
+  const std::string value(300, 'v');
+  Steps steps;
+  for (size_t k = 0; k < kKeys; ++k)
+    steps.push_back(step(TESSERA_PUT, Bytes("abcdefghij").substr(k, 1), value));
+  const Clients rivals = open_clients(stage, 4);
+  stage.keeper().threads().back()->turn_cost = 150ms;
+  Flood flood(stage, rivals, 1, 300);
+  stage.world.run_for(2s);
+  const Answer answer = trader.call(steps, {.timeout_ms = 10'000});
+  flood.stop();
+  stage.keeper().threads().back()->turn_cost = {};
+  expect(answer.status == TESSERA_OK, "the transaction gets its share of the log: " + answer.message);
+}
+
 // Runs a game's ticks of gets, each of a new key. None of them may be refused. Returns how many ticks
 // were held back for longer than the two shortest steps for which any may wait.
 int play_calm_ticks(Stage& stage, ClientProcess& client, int ticks, int gets_each, Duration tick = 50ms) {
@@ -570,6 +622,13 @@ void the_index_is_due_to_grow_while_etcd_is_down(Stage& stage) {
 
 std::vector<Story> overload_stories() {
   const Stage::Cast cast{.slots = 256, .log_unit_bytes = 64};
+  const Stage::Cast roomy{.slots = 2048,
+                          .log_bytes = 256 * kKiB,
+                          .log_unit_bytes = 2048,
+                          .extent_bytes = 64 * kKiB,
+                          .region_bytes = 4 * kMiB};
+  const Stage::Cast narrow{.slots = 256, .log_bytes = 128 * kKiB};
+  const Stage::Cast tiny{.slots = 256, .log_bytes = 8 * kKiB, .log_unit_bytes = 128};
   return {
       {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
       {"TheIndexIsDueToGrowWhileEtcdIsDown",
@@ -631,6 +690,24 @@ std::vector<Story> overload_stories() {
        {},
        {},
        "an accepted get is answered"},  // first-batches-of-a-storm
+      {"AFewDistantLoadersNeverLetUp", distant_loaders_never_let_up<3>, roomy, {}},
+      {"ACrowdOfDistantLoadersNeverLetsUp",
+       distant_loaders_never_let_up<30>,
+       roomy,
+       {},
+       "a put failed"},  // crowd-of-loaders
+      {"PutsCrossANarrowLink", puts_cross_a_narrow_link<false>, narrow, {}},
+      {"PutsCrossANarrowLinkBetweenResizes",
+       puts_cross_a_narrow_link<true>,
+       narrow,
+       {},
+       "every put crosses the link"},  // resizes-restart-slow-puts
+      {"ATransactionOfOneKeySharesATinyLog", a_transaction_shares_a_tiny_log<1>, tiny, {}},
+      {"ATransactionOfTenKeysSharesATinyLog",
+       a_transaction_shares_a_tiny_log<10>,
+       tiny,
+       {},
+       "the transaction gets its share"},  // transaction-starves-in-a-tiny-log
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,

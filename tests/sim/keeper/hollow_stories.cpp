@@ -98,8 +98,30 @@ void close_an_unpublished_record(Stage& stage) {
   overwrite(stage, table_of(stage, 0), bytes_in(table));
 }
 
+void kill_the_home(Stage& stage) { stage.home().kill(); }
+void kill_the_standby(Stage& stage) { stage.standby().kill(); }
+
+void kill_the_home_and_its_keeper(Stage& stage) {
+  stage.home().kill();
+  stage.replace_keeper();
+}
+
+void kill_the_home_before_a_new_standby_is_complete(Stage& stage) {
+  ServerProcess& paused = stage.standby();
+  paused.machine.pause();
+  fail_over_and_stop(stage);
+  stage.home().kill();
+  paused.machine.resume();
+  stage.keeper().machine.resume();
+}
+
+void drain_the_home_with_its_log_unfolded(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
+  stage.begin_to_drain_the_home();
+}
+
 // Of all that passes between the keeper and the servers, from the fence until the shard serves.
-template <bool kLosesHome>
+template <void (*kCause)(Stage&)>
 void a_long_log_stays_where_it_is(Stage& stage) {
   constexpr int kKeys = 100;
   constexpr size_t kValueBytes = 4000;
@@ -107,7 +129,7 @@ void a_long_log_stays_where_it_is(Stage& stage) {
   stage.must_reach("hollow chunks written");
   stage.put_some(kKeys, kValueBytes);
   stage.world.run_for(1s);
-  (kLosesHome ? stage.home() : stage.standby()).kill();
+  kCause(stage);
   stage.until_probe("fenced");
   uint64_t moved = 0;
   stage.network.on_send = [&](const Machine&, const Machine&, Bytes bytes) { moved += bytes.size(); };
@@ -474,13 +496,29 @@ std::vector<Story> hollow_stories() {
   batches.batches = true;
   return {
       {"ALongLogStaysAsTheStandbyIsLost",
-       a_long_log_stays_where_it_is<false>,
+       a_long_log_stays_where_it_is<kill_the_standby>,
        kLongLog,
        {"complete_while_hollow"}},
       {"ALongLogStaysAsTheHomeIsLost",
-       a_long_log_stays_where_it_is<true>,
+       a_long_log_stays_where_it_is<kill_the_home>,
        kLongLog,
        {"complete_while_hollow"}},
+      // These three are failover-copies-a-full-log.
+      {"ALongLogStaysAsTheKeeperDiesWithTheHome",
+       a_long_log_stays_where_it_is<kill_the_home_and_its_keeper>,
+       kLongLog,
+       {},
+       "the pause moves little"},
+      {"ALongLogStaysInASecondFailover",
+       a_long_log_stays_where_it_is<kill_the_home_before_a_new_standby_is_complete>,
+       kLongLog,
+       {},
+       "the pause moves little"},
+      {"ALongLogStaysAsTheHomeIsDrained",
+       a_long_log_stays_where_it_is<drain_the_home_with_its_log_unfolded>,
+       kLongLog,
+       {},
+       "the pause moves little"},
       {"AFailoverIsInterruptedInItsReplay", a_failover_is_interrupted_in_its_replay, kUnfolded, {}},
       {"TheKeeperLosesTouchInATransfer",
        the_keeper_loses_touch_in_a_transfer,
