@@ -75,9 +75,9 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
       // Leaving this one out would say that the cluster or the view does not exist.
       was_denied_ = true;
       last_error_ = prefix_ + place.key +
-                    " in etcd was not written with this secret; check secret_file and " +
-                    "etcd_prefix. If etcd is a copy from before a change of secret, add the line `accept "
-                    "OLD` to the secret file";
+                    " in etcd was not written with this secret; check secret_file and etcd_prefix. If etcd "
+                    "is a copy from before a change of secret, add the line `accept OLD` to the secret file. "
+                    "For a cluster of release 0.1 or 0.2, see the changelog's upgrade steps";
       co_return std::nullopt;
     }
   }
