@@ -10,14 +10,19 @@ bool has_lost_everything(const ClusterStatus& status) {
   });
 }
 
+std::optional<std::string> find_blank_view(const ClusterStatus& status) {
+  const auto blank = std::ranges::find(status.views, 0U, &View::revision);
+  if (blank == status.views.end()) return std::nullopt;
+  return "no keeper has published shard " + std::to_string(blank->shard) + " yet";
+}
+
 std::optional<std::string> find_hope(const ClusterStatus& status) {
   for (const ServerStatus& server : status.servers) {
     if (server.silent) return server.address + " is silent, and may only be cut off";
   }
+  if (auto blank = find_blank_view(status); blank && !TESSERA_MUTANT(cold_start_judges_a_blank_view))
+    return blank;
   for (const View& view : status.views) {
-    // After a power cut the keepers publish the views one by one. A blank one names no copy and no stream.
-    if (view.revision == 0 && !TESSERA_MUTANT(cold_start_judges_a_blank_view))
-      return "no keeper has published shard " + std::to_string(view.shard) + " yet";
     const ShardStatus& shard = status.shards[view.shard];
     if (!shard.index_lost) continue;
     if (shard.has_a_copy) return "a server still has a copy of shard " + std::to_string(view.shard);

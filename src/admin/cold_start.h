@@ -9,6 +9,10 @@ namespace tessera {
 // Whether every shard lacks its index, or has given it up.
 bool has_lost_everything(const ClusterStatus& status);
 
+// On empty servers the keepers publish the views one by one. A blank one has no geometry, copy or stream, so
+// nothing is decided by it. Returns what to wait for.
+std::optional<std::string> find_blank_view(const ClusterStatus& status);
+
 // Why such a cluster's keys may still be in some server's memory, if there is a reason.
 std::optional<std::string> find_hope(const ClusterStatus& status);
 

@@ -1,6 +1,7 @@
 #include "cli/open_loss.h"
 
 #include "admin/accept_loss.h"
+#include "admin/cold_start.h"
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "cli/archive_notes.h"
@@ -53,6 +54,7 @@ OpenLoss await_open_loss(const Config& config) {
   Admin admin(config);
   const auto given_up = [](const ClusterStatus& status) -> std::optional<std::string> {
     backup::check_interruption();
+    if (auto blank = find_blank_view(status)) return blank;
     if (is_being_given_up(status)) return "the keepers are still giving up what is lost";
     if (const std::optional<ShardId> shard = find_undecided_shard(status))
       return "shard " + std::to_string(*shard) +
