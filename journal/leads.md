@@ -9,7 +9,6 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `overwrites-stall-after-a-crash-when-nearly-full` had five puts refused as busy on a starved machine.
 - On a starved machine, `accept-loss-stays-armed` once found two paused servers still out 5 s after they had been resumed, with no keeper running. It passed the next run, and was not traced.
 - `cancelled-poll-drops-results` aborted once under load. 9,000 more cancellations on one shared core did not repeat it, and [the abort that was found](bugs/cancellation-acts-in-a-submit.md) needs a larger batch.
-- Seed 303 of `changes` waits in vain for the operator's changes, of which the last adds a server. It is untraced.
 
 ## Transactions in the archive
 

@@ -253,14 +253,15 @@ std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal) 
   return std::nullopt;
 }
 
-std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale) {
+std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale, bool may_take_all) {
   if (!view.is_to_split() || is_aligned(view) || view.index_parts.empty()) return std::nullopt;
   const IndexMap index(view.geometry(), view.index_parts);
   const IndexMap::Part& part = index.part_at(kMiddle);
   RehashPlan plan{part.begin, part.end, part.scale()};
   // Each cut leaves a part short of full, which would be much of a small index.
   const PartSize size(view.geometry(), largest_scale(view));
-  if (largest_scale(view) <= size.most_at_once * size.slots) plan = {.scale = largest_scale(view)};
+  if (may_take_all && largest_scale(view) <= size.most_at_once * size.slots)
+    plan = {.scale = largest_scale(view)};
   plan.scale = std::max(plan.scale, least_scale);
   plan.made = lay_out(view, plan.begin, plan.end, plan.scale);
   if (!give_numbers(view.geometry(), parts_without(index, plan.begin, plan.end), plan.made))

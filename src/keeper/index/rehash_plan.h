@@ -61,8 +61,8 @@ struct RehashGoal {
 std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal);
 
 // For a shard that is to split, it replaces the part that crosses the middle, if there is one. It
-// replaces them all if one rehash can.
-std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale);
+// replaces them all if it `may_take_all`, and one rehash can.
+std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale, bool may_take_all = true);
 
 // For a shard that starts with no keys, at the size that the view has.
 void lay_out_empty_index(View& view);

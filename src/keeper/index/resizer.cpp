@@ -284,7 +284,9 @@ Task<bool> Resizer::begin() {
     if (!plan) plan = plan_for(wish_, wish_.least_slots, 1);
   }
   if (!plan) {
-    plan = plan_to_align(owner_.view(), sizing_.least_that_fits());
+    // Room is kept for the rehash of one part only, so after a failed attempt it takes no more.
+    plan = plan_to_align(owner_.view(), sizing_.least_that_fits(),
+                         patience_ == 0s || TESSERA_MUTANT(split_needs_a_second_index));
     if (!plan) co_return false;
     wish_ = {.least_slots = plan->scale, .slots = plan->scale};
   }

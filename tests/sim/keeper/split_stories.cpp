@@ -456,10 +456,27 @@ void the_keys_of_one_place_crowd_an_index(Stage& stage) {
          "the index rests at the size that its most crowded tables need");
 }
 
+// The index is small enough to be rehashed at once, but no second one fits beside it.
+void a_split_follows_an_announcement(Stage& stage) {
+  stage.put_some(12, 10);
+  stage.edit([](Spec& spec) { spec.tuning.keys = 20'000; });
+  stage.await("the index takes about half of its server", [&] { return stage.view().slots() > 8000; });
+  expect(!is_aligned(stage.view()), "a part of it crosses the middle");
+  ask_for_shards(stage, 2);
+  const Duration end = stage.world.now() + 10s;
+  stage.await("the shard splits", [&] { return stage.views().size() == 2 || stage.world.now() > end; });
+  expect(stage.views().size() == 2, "a split needs no room for a second index");
+  stage.await_whole();
+}
+
 }  // namespace
 
 std::vector<Story> split_stories() {
   return {
+      {"ASplitFollowsAnAnnouncement",
+       a_split_follows_an_announcement,
+       {.servers = 6, .fold_age_ms = 10, .most_splits = 1},
+       {"split_needs_a_second_index"}},
       {"AShardBecomesFourBehindItsClientsBacks",
        a_shard_becomes_four_behind_its_clients_backs,
        kFolding,
