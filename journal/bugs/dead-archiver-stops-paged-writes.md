@@ -18,4 +18,4 @@ With both archivers alive, a write that found the head full was refused as well,
 
 **Fix.** The syncs of merges and sweeps leave out writes that are under way. A merge needs only its pages on disk, and a sweep only the head that it has read. Neither could ever wait for the writes of other clients.
 
-**Tests.** The script is expected to fail. Its control failed five runs of five before the fix.
+**Tests.** The script is expected to fail. Its control failed five runs of five before the fix. `ABurstWaitsForRoomInAnArchivedHead` is the story of that.

@@ -424,14 +424,20 @@ void the_archive_always_has_a_heads_pages(Stage& stage) {
 }
 
 // No two of the writes fit in a head, and each comes before a merge has made room for it.
+template <bool kArchived>
 void a_burst_waits_for_room_in_its_head(Stage& stage) {
   const std::string value(150 * kKiB, 'v');
   ClientSettings settings = small_pages();
   settings.page_bytes = 16 * kKiB;
   Trader game(stage, settings);
   stage.must_reach("write waited for room in its head");
-  for (const std::string name : {"a", "b", "c"})
+  for (const std::string name : {"a", "b", "c"}) {
     text_of(ask(game, {"hset", name + "1", value, name + "2", value, name + "3", value, name + "4", value}));
+    if (!kArchived || name != "a") continue;
+    stage.await("it has pages", [&] { return game.store().is_tidy(); });
+    start_archiving(stage, {"board"});
+    stage.await("the shard has both streams", [&] { return stage.view().streams.size() == 2; });
+  }
   expect(text_of(ask(game, {"hvals"})) == std::string(12 * value.size(), 'v'), "the hash has all its values");
 }
 
@@ -505,7 +511,8 @@ std::vector<Story> page_stories() {
        the_archive_always_has_a_heads_pages,
        two_groups,
        {"pages_skip_the_archive"}},
-      {"ABurstWaitsForRoomInItsHead", a_burst_waits_for_room_in_its_head, large},
+      {"ABurstWaitsForRoomInItsHead", a_burst_waits_for_room_in_its_head<false>, large},
+      {"ABurstWaitsForRoomInAnArchivedHead", a_burst_waits_for_room_in_its_head<true>, large},
       {"AFullClusterTakesRemovalsFromPages", a_full_cluster_takes_removals, small},
   };
 }
