@@ -141,6 +141,12 @@ void BatchedPut::begin_to_wait() {
   is_remembered_ = true;
 }
 
+bool BatchedPut::is_pressed(Time now) const {
+  return std::ranges::any_of(requests_, [&](const Submission& request) {
+    return now - request.submitted >= request.deadline - now && !TESSERA_MUTANT(waiter_ignores_deadline);
+  });
+}
+
 // The latch comes first, so that a holder which has gone has also published, if it ever will.
 void BatchedPut::look(const Party& at, VerbRun& run) {
   if (deed_names_key_) at.cluster.hints().note(hash_, seen_);

@@ -73,6 +73,8 @@ class BatchedPut final : public KeyWrites, public Pooled {
   // For one of the WaitingPuts. Call see_slot() after each look.
   void begin_to_wait();
   SlotAt first_sight() const { return {seen_.index, first_slot_}; }
+  // Whether half of some request's time has gone. It needs the rest to write its own record.
+  bool is_pressed(Time now) const;
   void look(const Party& at, VerbRun& run);
   bool is_overwritten(const Party& at) const;
   void end_as_overwritten(const Party& at);

@@ -58,7 +58,8 @@ void WaitingPuts::judge() {
       engine().retire(*put);
       return false;
     }
-    if (is_usual && is_patient && put->has_rival(party(), slots_, now_ms)) return true;
+    if (is_usual && is_patient && !put->is_pressed(now) && put->has_rival(party(), slots_, now_ms))
+      return true;
     TESSERA_PROBE("put gave up waiting");
     hand_over(*put).take_over_wait(put->first_sight());
     return false;

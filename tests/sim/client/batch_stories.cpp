@@ -249,6 +249,22 @@ void a_busy_waiter_outlasts_a_stalled_rival(Stage& stage) {
          "the waiter spoils no publish");
 }
 
+// Bo's first round is slow, so he would wait for as long as Ann's latch is fresh. His deadline comes sooner.
+void a_waiter_gives_up_before_its_deadline(Stage& stage) {
+  stock(stage, "sword");
+  ClientProcess& ann = stage.client("ann");
+  ClientProcess& bo = stage.client("bo");
+  stall_with_the_latch(stage, ann);
+  const auto waiter = stage.start(bo, {.op = TESSERA_PUT, .key = "sword", .value = "bo", .timeout = 160ms});
+  stage.hold(bo, stage.home());
+  stage.world.run_for(7ms);
+  stage.release(bo, stage.home());
+  stage.until_probe("put waited in its batch");
+  expect(stage.finish(waiter).status == TESSERA_OK, "a stalled rival fails no put");
+  stage.expect_value("sword", "bo");
+  ann.kill();
+}
+
 void a_waiters_rival_never_publishes(Stage& stage) {
   stock(stage, "sword");
   ClientProcess& ann = stage.client("ann");
@@ -348,6 +364,10 @@ std::vector<Story> batch_stories() {
        a_busy_waiter_outlasts_a_stalled_rival,
        kCast,
        {"waiter_only_counts_looks"}},
+      {"AWaiterGivesUpBeforeItsDeadline",
+       a_waiter_gives_up_before_its_deadline,
+       kCast,
+       {"waiter_ignores_deadline"}},
       {"AWaitersRivalNeverPublishes", a_waiters_rival_never_publishes, kCast, {"ow_by_the_first_sight"}},
       {"AWaiterWatchesAnothersSlot", a_waiter_watches_anothers_slot, kOneBucket, {"waiter_takes_any_key"}},
       {"AWaiterWatchesAReplacedHome",
