@@ -348,20 +348,25 @@ void a_transaction_shares_a_tiny_log(Stage& stage) {
   expect(answer.status == TESSERA_OK, "the transaction gets its share of the log: " + answer.message);
 }
 
-// Runs a game's ticks of gets, each of a new key. None of them may be refused. Returns how many ticks
-// were held back for longer than the two shortest steps for which any may wait.
+constexpr Duration kAtOnce = 1ms;
+
+// Starts gets of new keys, none of which may be refused. Returns whether they are held back at all.
+bool is_held(Stage& stage, ClientProcess& client, int count, std::vector<Stage::Pending>& gets) {
+  const uint64_t sent = client.stats().bytes_sent;
+  for (int i = 0; i < count; ++i)
+    gets.push_back(stage.start(client, {.key = fmt::format("k{}", gets.size())}));
+  expect(client.told_to_wait() == 0, "a calm load is never refused");
+  stage.world.run_for(kAtOnce);
+  return client.stats().bytes_sent < sent + (count * sizeof(wire::VerbHeader));
+}
+
+// Runs a game's ticks of gets. Returns how many ticks were held back.
 int play_calm_ticks(Stage& stage, ClientProcess& client, int ticks, int gets_each, Duration tick = 50ms) {
   std::vector<Stage::Pending> gets;
-  const Duration prompt = std::min<Duration>(tick, 11ms);
   int held = 0;
   for (; ticks > 0; --ticks) {
-    const uint64_t sent = client.stats().bytes_sent;
-    for (int i = 0; i < gets_each; ++i)
-      gets.push_back(stage.start(client, {.key = fmt::format("k{}", gets.size())}));
-    expect(client.told_to_wait() == 0, "a calm load is never refused");
-    stage.world.run_for(prompt);
-    held += client.stats().bytes_sent < sent + (gets_each * sizeof(wire::VerbHeader)) ? 1 : 0;
-    stage.world.run_for(tick - prompt);
+    held += is_held(stage, client, gets_each, gets) ? 1 : 0;
+    stage.world.run_for(tick - kAtOnce);
   }
   for (const Stage::Pending& get : gets)
     expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
@@ -383,6 +388,26 @@ void a_late_home_gets_fewer_and_larger_messages(Stage& stage) {
   expect(late < prompt / 2, fmt::format("a late home got {} messages, and a prompt one {}", late, prompt));
   stage.network.weather.latency = usual;
   expect(count_messages() > prompt * 9 / 10, "no tick waits for another once the home has recovered");
+  expect(play_calm_ticks(stage, client, 20, 12) == 0, "nothing is held back then");
+}
+
+template <bool FailsOver>
+void one_stall_holds_nothing_back(Stage& stage) {
+  if (!FailsOver) stage.edit([](Spec& spec) { spec.tuning.silence_ms = 10'000; });
+  stage.world.run_for(1s);
+  ClientProcess& client = stage.client("score");
+  Machine& home = stage.home().machine;
+  home.pause();
+  stage.world.after(200ms, [&] { home.resume(); });
+  if (FailsOver) {
+    // Until the failover ends, a tick has no home to go to.
+    std::vector<Stage::Pending> gets;
+    while (gets.empty() || client.in_flight() > 0) {
+      is_held(stage, client, 12, gets);
+      stage.world.run_for(50ms - kAtOnce);
+    }
+  }
+  expect(play_calm_ticks(stage, client, 20, 12) == 0, "one stall holds nothing back");
 }
 
 void a_slowed_client_takes_no_burst_of_writes(Stage& stage) {
@@ -444,6 +469,20 @@ void a_get_behind_a_long_step_keeps_its_deadline(Stage& stage) {
   stage.finish(stage.start(client, {.key = "score", .timeout = 10ms}));
   expect(stage.world.now() - start < 12ms, "a get that comes between steps ends by its deadline");
   expect_absent(stage, gets);
+}
+
+void a_full_batch_is_not_held(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  stage.network.weather.latency = 14ms;
+  expect(play_calm_ticks(stage, client, 30, 12) > 5, "the story slowed the client");
+  for (int batch = 0; batch < 2; ++batch) {
+    // Any step waits for the replies to the last, so none may be owed.
+    for (uint64_t messages = 0; std::exchange(messages, client.stats().messages) != client.stats().messages;)
+      stage.world.run_for(4 * stage.network.weather.latency);
+    std::vector<Stage::Pending> gets;
+    expect(!is_held(stage, client, 2100, gets), "to wait for more would only lengthen the queue");
+    expect_absent(stage, gets);
+  }
 }
 
 void a_first_batch_is_accepted_whole(Stage& stage) {
@@ -658,6 +697,8 @@ std::vector<Story> overload_stories() {
        {"a_step_for_each_table"}},
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"ALateHomeGetsFewerAndLargerMessages", a_late_home_gets_fewer_and_larger_messages, {}, {}},
+      {"OneStallHoldsNothingBack", one_stall_holds_nothing_back<false>, {}, {}},
+      {"OneStallHoldsNothingBackAfterAFailover", one_stall_holds_nothing_back<true>, {}, {}},
       {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
       {"AFarClientIsNotTakenForOverloaded",
@@ -672,6 +713,7 @@ std::vector<Story> overload_stories() {
        a_get_behind_a_long_step_keeps_its_deadline,
        {},
        {"urgent_get_waits"}},
+      {"AFullBatchIsNotHeld", a_full_batch_is_not_held, {}, {}},
       {"AFirstBatchIsAcceptedWhole", a_first_batch_is_accepted_whole, {}, {}},
       {"APatientClientKeepsItsLargeBatches", a_patient_client_keeps_its_large_batches, {}, {}},
       {"APausedShardLeavesRoomForTheOthers",
