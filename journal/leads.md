@@ -22,7 +22,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 ## Restores and archivers
 
 - With an empty etcd and empty servers, no message names `create --for-restore`.
-- A restore's record of its loads has [three gaps](record-of-loads.md#what-is-left).
+- A restore's record of its loads has [some gaps](record-of-loads.md#what-is-left).
 - An archiver's `/health` is always 200.
 - `up` and a restore into a new cluster have no etcd that could know of a dropped archiver, so the operator must name every copy.
 - While given-up slots await a backup, no sync succeeds (in the manual).

@@ -50,11 +50,25 @@ The flag was meant for files that only dates can order, but it also overrode the
 Refusing only where the archive has a later term, or a later pass of the same term, was the first idea. But an old copy of etcd can set terms back. Nobody is stuck, since `--without-archive` loads the same values and says what it gives up.
 `--newer archive` is still obeyed, because it loses no synced write.
 
+## A record that is old, and two restores at once
+
+A copy of etcd from between the end of one backup's parts and the start of another's shows the first as whole and alone. When etcd went back to it, `--finish` left 32 of 50 keys with the other backup's values (`finish-trusts-an-old-record`). Parts changed nothing on the servers by which etcd could be seen to be old.
+
+| option | outcome |
+|---|---|
+| The record goes into the spec, which the servers keep | Programs of 0.4.0 could not read the views of a cluster that is still at format 4. |
+| `recover-etcd` always erases the record | Nothing would make the operator run it, and on a sound cluster it must do no harm. |
+| **Each load raises the spec's serial after it has noted itself, and waits until the servers have that** | Chosen. Any copy of etcd that lacks the note then has an old spec, so every edit is refused until `recover-etcd` has run, which erases the record in that case. It needs no new field. |
+
+A `--finish` that trusts the values may have checked its file for a long time, so it compares the record again before and after that edit.
+
+A restore of the wrong backup that is still running would write over the right one's values until the cluster opens. At format 5 the same edit therefore puts a hash of the load into the spec. A client with another is shut out as it is by the end of the loss, and the edit that ends the loss is refused if the hash has changed (`ARestoreGoesOnAfterAnotherHasBegun`, with the mutant `restores_mix`).
+While keys serve, a late restore only goes on as one with `--keep-existing` would.
+
 ## What is left
 
-- A copy of etcd from between the end of one backup's parts and the start of another's shows the first as whole and alone. If etcd goes back to it before `--finish`, the second's values stay, and its missing parts go unnoticed. This is from reading.
 - For a scan, a backup of 0.4.0 or one of another cluster, `--newer` is the operator's word, which nothing can check.
-- A restore of another backup that is still running during `--finish` is not fenced.
+- At format 4, a restore of another backup that is still running is not fenced. At format 5, a write of such a restore that was held up after it had read its shard's revision can still insert a key that the later backup lacks. Both are from reading.
 - While keys serve, `--keep-existing` keeps the values of a wrong backup, which clients may have seen.
 
 [Undeclared keys wait](undeclared-keys-wait.md) ends the other case that was open here.

@@ -99,6 +99,7 @@ std::optional<ShardId> find_undecided_shard(const ClusterStatus& status) {
 void settle_losses(uint64_t last, Spec& spec) {
   spec.losses_settled = std::max(spec.losses_settled, last);
   if (spec.refill.loss <= last) spec.refill = {};
+  if (spec.losses_accepted <= last) spec.load = 0;
 }
 
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {

@@ -1,6 +1,7 @@
 // The record of what restores have loaded since a loss. A restore notes its load before its first write and
 // after its last, so no later command has to guess from the cluster's keys what came before it. etcd can
-// lose the record, so its silence never shows that nothing was loaded.
+// lose the record, so its silence never shows that nothing was loaded. Each load also raises the spec's
+// serial, so an older record shows as an old copy of etcd, and `recover-etcd` erases it.
 #pragma once
 
 #include "format/archiving.h"
@@ -38,6 +39,7 @@ struct Loads {
     return has_begun_a_backup(loss) && done.size() == last.parts;
   }
 
+  friend bool operator==(const Loads&, const Loads&) = default;
   void fields(auto& io) { io(last, done, follows_others); }
 };
 

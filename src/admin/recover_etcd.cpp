@@ -178,12 +178,15 @@ class Recovery {
     const auto entries = co_await coordinator_.list(kSpecKey);
     if (!entries) co_return coordinator_.last_error();
     Spec spec = archive::decode<Spec>(value_of(*entries)).value_or(Spec{});
+    Coordinator::Transaction commit{.expects = {{kSpecKey, value_of(*entries)}}};
+    // Each load raises the serial, so this record may lack some.
+    if (spec.serial < health_.spec.serial) commit.erases = {loads_key(cluster_.geometry().cluster_id)};
     if (spec.serial <= health_.spec.serial) spec = health_.spec;
     add_shards(spec, health_.spec.shards());
     // A keeper may know a later spec than any server does, and would ignore the next edits.
     spec.serial = jump_above(spec.serial, env_.wall_ms());
-    if (!co_await coordinator_.commit(kSpecKey, archive::encode(spec), value_of(*entries)))
-      co_return coordinator_.last_error();
+    commit.puts = {{kSpecKey, archive::encode(spec)}};
+    if (!co_await coordinator_.transact(std::move(commit))) co_return coordinator_.last_error();
     co_return std::nullopt;
   }
 

@@ -123,6 +123,7 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
   Plan plan;
   if (order.backup) {
     const bool is_there = order.finish && holds_just(situation, files, whole);
+    if (is_there) plan.rests_on = situation.loads;
     plan.steps.push_back(
         {Kind::kLoadBackup, is_there ? Manner::kMissing : Manner::kUnseen, kEveryKey, whole});
   }

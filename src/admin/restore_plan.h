@@ -95,7 +95,8 @@ struct Step {
 struct Plan {
   Verdict verdict;  // A refusal has no steps.
   std::vector<Step> steps;
-  std::optional<Load> load;  // For the record.
+  std::optional<Load> load;       // For the record.
+  std::optional<Loads> rests_on;  // It trusts the values that it finds, as long as the record is this.
 
   bool has(Step::Kind kind) const { return std::ranges::count(steps, kind, &Step::kind) != 0; }
 };

@@ -8,7 +8,6 @@ namespace {
 // The names of notes in etcd. None may be the start of another.
 constexpr const char* kDropped = "archiver-dropped";
 constexpr const char* kHeard = "change-heard";
-constexpr const char* kLoads = "loads";
 
 std::string key_of(Admin& admin, const std::string& name) {
   return "backup/" + std::to_string(admin.spec().geometry.cluster_id) + "/" + name;
@@ -67,11 +66,11 @@ void let_undeclared_keys_await_backup(Admin& admin) {
 }
 
 recovery::Loads read_loads(Admin& admin) {
-  return open_loads(admin.read_note(key_of(admin, kLoads)), admin.spec());
+  return open_loads(admin.read_note(loads_key(admin.spec().geometry.cluster_id)), admin.spec());
 }
 
 void edit_loads(Admin& admin, const std::function<void(recovery::Loads&)>& change) {
-  admin.edit_note(key_of(admin, kLoads), [&](const std::string& note) {
+  admin.edit_note(loads_key(admin.spec().geometry.cluster_id), [&](const std::string& note) {
     recovery::Loads loads = open_loads(note, admin.spec());
     change(loads);
     return archive::encode(loads, kTaggedLevel);

@@ -10,6 +10,12 @@
 namespace tessera::cli {
 namespace {
 
+constexpr const char* kOvertaken = "a restore of other files has begun since this one";
+
+bool is_overtaken(const Spec& spec, uint64_t load) {
+  return load != 0 && spec.load != 0 && spec.load != load;
+}
+
 bool is_being_given_up(const ClusterStatus& status) {
   const Spec& spec = status.spec;
   const bool is_new = spec.starts_lost != 0 && spec.losses_accepted == 1 && spec.losses_settled == 0;
@@ -104,8 +110,29 @@ bool others_are_absent(const Spec& spec) {
   return spec.other_keys == OtherKeys::kAbsent && !spec.archiving.archivers.empty();
 }
 
-void open_refilled(Admin& admin, const Refill& done) {
+void announce_load(const Config& config, uint64_t load) {
+  uint64_t serial = 0;
+  Admin(config).edit([&](Spec& spec) {
+    serial = spec.serial + 1;
+    if (load != 0) spec.load = load;
+    return Failure();
+  });
+  // One shard is enough to show later that etcd has gone back.
+  const auto heard = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    backup::check_interruption();
+    if ((load != 0 ? status.followed_serial : status.spec.serial) >= serial) return std::nullopt;
+    return "the keepers have yet to hear of this restore";
+  };
+  Admin(config).until(heard, Waiting().patience(backup::kPatience));
+}
+
+void require_load(const Spec& spec, uint64_t load) {
+  if (is_overtaken(spec, load)) throw backup::Failure(TESSERA_CONFLICT, kOvertaken);
+}
+
+void open_refilled(Admin& admin, const Refill& done, uint64_t load) {
   admin.edit([&](Spec& spec) {
+    if (is_overtaken(spec, load)) return Failure(kOvertaken);
     if (done.loss > std::max(spec.losses_settled, spec.refill.loss)) spec.refill = done;
     return Failure();
   });
@@ -115,8 +142,9 @@ void open_refilled(Admin& admin, const Refill& done) {
   await_keepers(admin, is_shut, "the keepers are opening the shards");
 }
 
-void settle_loss(Admin& admin, uint64_t loss, bool waits) {
+void settle_loss(Admin& admin, uint64_t loss, bool waits, uint64_t load) {
   admin.edit([&](Spec& spec) {
+    if (is_overtaken(spec, load)) return Failure(kOvertaken);
     settle_losses(loss, spec);
     return Failure();
   });

@@ -24,10 +24,15 @@ recovery::Situation situation_of(const OpenLoss& loss, Admin* admin);
 // Whether the keys that are not archived need no backup. Only the operator's choice shows that.
 bool others_are_absent(const Spec& spec);
 
+// Tells the servers that a load begins. With a `load`, any restore that has another can write no more.
+void announce_load(const Config& config, uint64_t load);
+// It throws a Failure if another restore has been announced since. So do the next two.
+void require_load(const Spec& spec, uint64_t load);
+
 // The archive's keys with those prefixes are back, and serve from here on.
-void open_refilled(Admin& admin, const Refill& done);
+void open_refilled(Admin& admin, const Refill& done, uint64_t load);
 // From here on, a key that was lost and has not been restored is absent.
-void settle_loss(Admin& admin, uint64_t loss, bool waits = true);
+void settle_loss(Admin& admin, uint64_t loss, bool waits = true, uint64_t load = 0);
 
 // Whether a shard has given up keys for which the archive has not had its turn.
 bool awaits_archive(const ClusterStatus& status, const Spec& spec);

@@ -236,6 +236,7 @@ class Restoration {
         taker.take(plan);
       }
     } catch (const Failure& failure) {
+      if (failure.status() == TESSERA_CONFLICT) throw;  // It has met another restore.
       const uint64_t in_files =
           (backup_ != nullptr ? backup_->keys() : 0) + (archive_ != nullptr ? archive_->keys() : 0);
       const bool is_bare = !flags_.overwrite && !flags_.keep_existing && !flags_.finish;

@@ -5,6 +5,7 @@
 #include "backup/failure.h"
 #include "backup/filtered_source.h"
 #include "cli/archive_notes.h"
+#include "format/hash.h"
 
 namespace tessera::backup {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 using recovery::Step;
 using Kind = Step::Kind;
 using Manner = Step::Manner;
+
+bool writes_unseen(Manner manner) { return manner == Manner::kUnseen || manner == Manner::kMissing; }
 
 class IdsOnly final : public Source {
  public:
@@ -37,13 +40,49 @@ class IdsOnly final : public Source {
 ClientSettings settings_for(Manner manner, ClientSettings settings, const cli::OpenLoss& loss) {
   settings.last_loss = loss.last_number;
   settings.refills = manner == Manner::kLost;
-  settings.replaces = manner == Manner::kUnseen || manner == Manner::kMissing;
+  settings.replaces = writes_unseen(manner);
   return settings;
 }
 
 void StepTaker::take(const recovery::Plan& plan) {
-  if (plan.load) note([&](recovery::Loads& loads) { loads.begin(*plan.load); });
-  const ClientSettings unseen = settings_for(Manner::kUnseen, job_.config.client, loss_);
+  if (plan.load) begin(plan, *plan.load);
+  try {
+    take_steps(plan);
+  } catch (const Failure&) {
+    if (load_ != 0) cli::require_load(cli::Admin(job_.config).look().spec, load_);
+    throw;
+  }
+}
+
+// The record comes first, so that any copy of etcd which lacks it has an old spec too.
+void StepTaker::begin(const recovery::Plan& plan, const recovery::Load& load) {
+  recovery::Loads begun;
+  const auto require = [&](bool is_unchanged) {
+    if (plan.rests_on && !is_unchanged)
+      throw Failure(TESSERA_CONFLICT, "etcd's record of the restores has changed. Run this again");
+  };
+  note([&](recovery::Loads& loads) {
+    require(loads == plan.rests_on);
+    loads.begin(load);
+    begun = loads;
+  });
+  if (loss_.spec.level >= kCollectionsLevel && writes_unseen(plan.steps.front().manner)) {
+    recovery::Load values = load;
+    values.parts = 1;
+    load_ = checksum(archive::encode(values, kTaggedLevel)) | 1;
+  }
+  cli::announce_load(job_.config, load_);
+  if (plan.rests_on) note([&](const recovery::Loads& loads) { require(loads == begun); });
+}
+
+ClientSettings StepTaker::client_for(Manner manner) const {
+  ClientSettings settings = settings_for(manner, job_.config.client, loss_);
+  settings.load = load_;
+  return settings;
+}
+
+void StepTaker::take_steps(const recovery::Plan& plan) {
+  const ClientSettings unseen = client_for(Manner::kUnseen);
   if (plan.has(Kind::kDeleteRest)) {
     sweep(unseen, "", Sweep::kAllKeys, [&](Bytes key) {
       rest_.emplace(key);
@@ -70,8 +109,8 @@ void StepTaker::take(const recovery::Plan& plan) {
       case Kind::kSettle: {
         require_same_loss();
         cli::Admin admin(job_.config);
-        step.kind == Kind::kOpen ? cli::open_refilled(admin, {loss_.number, step.prefixes})
-                                 : cli::settle_loss(admin, loss_.number);
+        step.kind == Kind::kOpen ? cli::open_refilled(admin, {loss_.number, step.prefixes}, load_)
+                                 : cli::settle_loss(admin, loss_.number, true, load_);
       }
     }
   }
@@ -79,7 +118,7 @@ void StepTaker::take(const recovery::Plan& plan) {
 }
 
 void StepTaker::load(const Step& step, Source& source) {
-  const ClientSettings client = settings_for(step.manner, job_.config.client, loss_);
+  const ClientSettings client = client_for(step.manner);
   const bool replaces = client.replaces;
   if (job_.sweeps_ids && !replaces && step.manner != Manner::kLost)
     sweep(client, "", Sweep::kIdsOfAbsentKeys, std::bind_front(&Step::has, &step));
@@ -97,7 +136,7 @@ void StepTaker::load(const Step& step, Source& source) {
 
 // Only a whole backup shows whether it has their pages, or their keys at all.
 void StepTaker::mend_collections(const Step& step) const {
-  const ClientSettings client = settings_for(step.manner, job_.config.client, loss_);
+  const ClientSettings client = client_for(step.manner);
   if (client.replaces || loss_.spec.level < kCollectionsLevel) return;
   const uint64_t count =
       restore_lost_collections(client, job_.reopen_backup, std::bind_front(&Step::has, &step), job_.threads);
@@ -111,7 +150,7 @@ void StepTaker::note(const std::function<void(recovery::Loads&)>& change) const 
 
 void StepTaker::add_ids(const Step& step) {
   IdsOnly ids(*job_.archive);
-  restore(settings_for(step.manner, job_.config.client, loss_), ids, job_.threads, false, true, tally_);
+  restore(client_for(step.manner), ids, job_.threads, false, true, tally_);
 }
 
 // Its keys may be among those that have been written.

@@ -29,6 +29,9 @@ class StepTaker {
   const Restored& tally() const { return tally_; }
 
  private:
+  void begin(const recovery::Plan& plan, const recovery::Load& load);
+  void take_steps(const recovery::Plan& plan);
+  ClientSettings client_for(recovery::Step::Manner manner) const;
   void load(const recovery::Step& step, Source& source);
   void note(const std::function<void(recovery::Loads&)>& change) const;
   void mend_collections(const recovery::Step& step) const;
@@ -36,6 +39,7 @@ class StepTaker {
 
   Job job_;
   const cli::OpenLoss& loss_;
+  uint64_t load_ = 0;  // See Spec::load.
   Restored tally_;
   std::mutex mutex_;
   std::unordered_set<std::string> rest_;  // For Step::Kind::kDeleteRest.

@@ -50,6 +50,7 @@ struct ClientSettings {
   bool refills = false;
   // Or they may replace any key, for as long as all of that shard's answer "lost" to other clients.
   bool replaces = false;
+  uint64_t load = 0;  // If it is set, they may only while the spec has the same.
   // What a restore may write depends on the loss, so it stays out of a shard that takes up a later one.
   uint64_t last_loss = UINT64_MAX;
 };

@@ -131,6 +131,9 @@ struct Spec {
   Archiving archiving;
   // These keys are back and serve, while the others await a backup. It is empty once the loss is settled.
   Refill refill;
+  // Stands for the values that the latest restore loads while every key is lost, or is 0. It shuts out
+  // others.
+  uint64_t load = 0;
   // How many shards there were before the split that is under way, or 0. See assign_shards().
   uint32_t splits_from = 0;
 
@@ -166,6 +169,7 @@ struct Spec {
     auto choice = static_cast<uint8_t>(other_keys);
     io.tagged(133, choice);
     other_keys = OtherKeys{choice};
+    io.tagged(230, load);
   }
 };
 

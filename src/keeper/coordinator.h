@@ -99,6 +99,10 @@ constexpr const char* kProgressPrefix = "progress/";  // See membership/stored_p
 inline std::string backed_up_key(uint64_t cluster_id) {
   return "backup/" + std::to_string(cluster_id) + "/taken";
 }
+// See admin/loads.h.
+inline std::string loads_key(uint64_t cluster_id) {
+  return "backup/" + std::to_string(cluster_id) + "/loads";
+}
 // The Refill that the last restore of a backup has left to the archive.
 inline std::string left_out_key(uint64_t cluster_id) {
   return "backup/" + std::to_string(cluster_id) + "/left-out";

@@ -558,6 +558,23 @@ void a_restore_goes_on_after_another_has_ended_the_loss(Stage& stage) {
   stage.expect_value("sword", "sold");
 }
 
+void a_restore_goes_on_after_another_has_begun(Stage& stage) {
+  const uint64_t loss = lose_the_index(stage);
+  const auto begin = [&](uint64_t load) -> ClientProcess& {
+    stage.edit([&](Spec& spec) { spec.load = load; });
+    stage.await_status("the servers know of it",
+                       [&](const ClusterStatus& status) { return status.spec.load == load; });
+    return stage.open_client({.restores = true, .replaces = true, .load = load});
+  };
+  ClientProcess& first = begin(1);
+  stage.put(first, "first", "monday");
+  stage.put(begin(2), "sword", "tuesday");
+  stage.finish(stage.start(first, {.op = TESSERA_PUT, .key = "sword", .value = "monday", .timeout = 2s}));
+  stage.edit([&](Spec& spec) { settle_losses(loss, spec); });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == loss; });
+  stage.expect_value("sword", "tuesday");
+}
+
 }  // namespace
 
 std::vector<Story> power_cut_stories() {
@@ -647,6 +664,7 @@ std::vector<Story> power_cut_stories() {
        a_restore_goes_on_after_another_has_ended_the_loss,
        {},
        {"restore_trusts_its_view"}},
+      {"ARestoreGoesOnAfterAnotherHasBegun", a_restore_goes_on_after_another_has_begun, {}, {"restores_mix"}},
   };
 }
 
