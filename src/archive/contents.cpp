@@ -4,6 +4,7 @@
 #include <map>
 
 #include "format/guard.h"
+#include "format/hidden_key.h"
 
 namespace tessera::archiver {
 namespace {
@@ -136,7 +137,7 @@ void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
         continue;
       kept.resize(entries.size());
       kept[i] = true;
-      keys_ += entry.absent ? 0 : 1;
+      keys_ += entry.absent || is_hidden(entry.key) ? 0 : 1;
     }
     if (kept.empty()) continue;
     bytes_ += buffer.size();

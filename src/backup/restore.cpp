@@ -303,7 +303,8 @@ uint64_t verify(Reader& file, unsigned threads) {
   Crew crew("checking", file.file_bytes());
   crew.run(threads, [&] {
     for (Block block; !crew.stopping() && file.next(block);)
-      crew.advance(block.entries.size(), block.file_bytes);
+      crew.advance(std::ranges::count_if(block.entries, std::not_fn(is_hidden), &Entry::key),
+                   block.file_bytes);
   });
   return crew.keys();
 }

@@ -41,7 +41,9 @@ TEST_F(Pages, ThatAreLostFailEitherBackupWhichNamesTheirCollections) {
   }
   ASSERT_THAT(client.erase("broken"), is_ok());
   EXPECT_THAT(cluster.tessera({"backup", file, "--scan"}).out, HasSubstr("backed up 1 keys"));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr(": 1 keys"));
   EXPECT_EQ(cluster.tessera({"backup", file, "--overwrite"}).code, 0);
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr(": 1 keys"));
 }
 
 TEST_F(Pages, ComeBackOnlyForAHeadThatNeedsThem) {
