@@ -71,6 +71,11 @@ It saw no wrong answer under faults and power cuts. These faults are mended:
 
 After a loss, a head could also [outlast its pages](bugs/head-outlasts-its-pages.md).
 
+## A full cluster
+
+Removals from pages lengthen the head, and a full cluster takes no merge, so they stop after 1 MiB (`AFullClusterTakesRemovalsBeyondAHeadsLimit`). Letting those merges through would write up to a copy of the collection into the room that folding needs, and deletes would stop with it.
+The cure for pops is a level that can lose its first or last leaves, with the sum of their marks kept in the head. That changes the format and the index, and is not built.
+
 ## Where they meet other features
 
 The head is a value, so [the rows for collections](collections.md#where-they-meet-other-features) hold for it. These are the rest.

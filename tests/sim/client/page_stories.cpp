@@ -452,6 +452,21 @@ void a_full_cluster_takes_removals(Stage& stage) {
   expect_members(game, 30);
 }
 
+// This is `full-cluster-stops-large-pops`. The head keeps a copy of each member that has been removed.
+void a_full_cluster_takes_removals_beyond_a_heads_limit(Stage& stage) {
+  const auto member = [](char letter) { return std::string(200 * kKiB, letter); };
+  ClientSettings settings = small_pages();
+  settings.page_bytes = 16 * kKiB;
+  Trader game(stage, settings);
+  for (const char letter : Bytes("abcdefg")) text_of(ask(game, {"sadd", member(letter)}));
+  stage.await("its merges have ended", [&] { return game.store().is_tidy(); });
+  const std::string value(kMiB, 'v');
+  for (int keys = 0; game.call(step(TESSERA_PUT, std::to_string(keys), value)).status != TESSERA_FULL;)
+    ++keys;
+  for (const char letter : Bytes("abcdef"))
+    expect(ask(game, {"srem", member(letter)}).status != TESSERA_FULL, "no removal is refused as full");
+}
+
 }  // namespace
 
 std::vector<Story> page_stories() {
@@ -474,6 +489,8 @@ std::vector<Story> page_stories() {
   large.max_value_bytes = 2 * kMiB;
   large.extent_bytes = 4 * kMiB;
   large.region_bytes = 192 * kMiB;
+  Stage::Cast large_and_tight = large;
+  large_and_tight.region_bytes = 96 * kMiB;
   return {
       {"APagedHashAnswersAsAWholeOne", pages_answer_as_a_whole_head_does<TESSERA_HASH>, kRoomy},
       {"APagedSetAnswersAsAWholeOne", pages_answer_as_a_whole_head_does<TESSERA_SET>, kRoomy},
@@ -514,6 +531,11 @@ std::vector<Story> page_stories() {
       {"ABurstWaitsForRoomInItsHead", a_burst_waits_for_room_in_its_head<false>, large},
       {"ABurstWaitsForRoomInAnArchivedHead", a_burst_waits_for_room_in_its_head<true>, large},
       {"AFullClusterTakesRemovalsFromPages", a_full_cluster_takes_removals, small},
+      {"AFullClusterTakesRemovalsBeyondAHeadsLimit",
+       a_full_cluster_takes_removals_beyond_a_heads_limit,
+       large_and_tight,
+       {},
+       "refused as full"},
   };
 }
 
