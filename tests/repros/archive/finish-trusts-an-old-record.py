@@ -23,7 +23,8 @@ with Archived(shards=2) as cluster:
     cluster.lose_etcd_too()
     cluster.restore_parts(cluster.dir / "tuesday")
     put_etcd_back = cluster.copy_disk("etcd-0")
-    cluster.restore_parts(cluster.dir / "monday", parts=["1/2"])
+    wrong_part = "restore", cluster.dir / "monday", "--keep-existing", "--part", "1/2", *beside()
+    until(lambda: cluster.run(*wrong_part).returncode == 0, 60, "etcd is back, and the part is restored")
     if not CONTROL:
         cluster.kill("etcd-0")
         put_etcd_back()
