@@ -173,6 +173,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [One path for every command in the gateway](gateway-one-path.md)
 - [Several keys in the gateway](gateway-several-keys.md)
 - [Runs of pipelined commands](gateway-runs.md)
+- [Why the gateway's gets had become slower](gateway-gets-traced.md)
 - [One thread owns a contended key](gateway-owners.md)
 - [Users and TLS in the gateway](gateway-users-and-tls.md)
 - [Stock tools on the gateway](gateway-stock-tools.md)

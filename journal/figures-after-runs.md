@@ -80,7 +80,7 @@ The gateway had 8 threads and eight servers at 6+1. Valkey was one unreplicated 
 | | | New | 55.1, 39.6, not finished | 14.7, 9.7 | 80.5, 70.8 |
 
 `SET`s on fifty connections meet their target of a third of Valkey's rate in every run. One connection misses its 75,000, and one key misses Valkey's rate, although `INCR` is three to four times as fast as before.
-**Pipelined `GET`s are slower in every pair,** by 8% in the quiet one and by 14% in the medians. They still pass Valkey's rate. With `--unordered` the medians differ by 3%, which points to the ordered path, but the cause was not traced.
+**Pipelined `GET`s are slower in every pair,** by 8% in the quiet one and by 14% in the medians. They still pass Valkey's rate. With `--unordered` the medians differ by 3%, which points to the ordered path, and [the cause was traced later](gateway-gets-traced.md).
 
 The peak, larger values through the gateway, and encryption were not timed.
 

@@ -45,7 +45,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## The gateway
 
-- Lone `GET`s and `SET`s may be up to 14% slower than in `209b6c9d` ([the runs](cost-of-the-fixes-of-0.5.md)). They need longer runs on a quiet host.
+- The gateway's gets and lone commands have not been timed beside `209b6c9d` on a quiet host. [Counts of their work](gateway-gets-traced.md) show no loss in lone ones, and some in the gateway's part of a pipelined get.
 - Valkey's own tests were not run again on Lua 5.1 or with atomic commands, so the counts in docs/gateway.md are from before.
 - `TIME` can step back by milliseconds (now in the manual; not traced).
 - lua.org's own list of 5.1.5's bugs could not be opened. Debian's changelogs and Valkey's patches were read.
