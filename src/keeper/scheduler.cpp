@@ -121,6 +121,7 @@ Task<bool> Scheduler::prepare() {
   if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
     co_return false;
   resizer_.follow_view();
+  resizer_.set_split_lacks_room(splitter_.has_lacked_room());
   if (!co_await segments_.resume_count() || !co_await scrubber_.resume()) co_return false;
   // A server that was taken over can be swept only once a view has it as up.
   const bool new_view = std::exchange(swept_revision_, owner_.view().revision) != owner_.view().revision;

@@ -106,10 +106,11 @@ bool Resizer::shrinking_makes_room() const {
 }
 
 // Every berth of the group is as large as its largest copy, so an empty index takes room from all its shards.
+// A child is such a neighbour too.
 bool Resizer::announcement_crowds_neighbours() const {
   const View& view = owner_.view();
   return announced_keys(view) > segments_.totals().keys &&
-         !budget_.leaves_neighbours_room(0, kNeighboursRoomToStay);
+         (split_lacks_room_ || !budget_.leaves_neighbours_room(0, kNeighboursRoomToStay));
 }
 
 IndexSizing::Pressure Resizer::pressure() const {

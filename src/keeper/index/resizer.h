@@ -18,6 +18,8 @@ class Resizer {
   void ask_for_growth(uint32_t position);
   // A restore has found the shard full. Each key that it brings back needs a slot beside its given-up one.
   void make_room_for_restore() { restore_waits_ = true; }
+  // An index gives back what it has taken for announced keys, if the child's log finds no room.
+  void set_split_lacks_room(bool lacks) { split_lacks_room_ = lacks; }
   // Inserts wait for a larger index, the last attempt at one has failed, and no move will make room for it.
   bool stuck() const;
   // The room that is kept for a rehash is what fills the shard, and once that is over it has room for more,
@@ -83,6 +85,7 @@ class Resizer {
   bool has_news_ = false;
   bool inserts_wait_ = false;
   bool restore_waits_ = false;
+  bool split_lacks_room_ = false;
   // A sweep drops the slots that were given up for this loss, from the parts that are older than that epoch.
   uint64_t dropped_loss_ = 0;
   Epoch drops_before_{};

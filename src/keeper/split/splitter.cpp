@@ -114,8 +114,9 @@ Task<bool> Splitter::give_extents() {
   heads_ = view.copies;
   for (Copy& head : heads_) {
     if (co_await extents_.take_head(head)) continue;
-    if (!owner_.disturbed())
-      owner_.complain("it cannot split: " + owner_.address_of(head) + " has no room for another log");
+    if (owner_.disturbed()) co_return false;
+    has_lacked_room_ = !TESSERA_MUTANT(announcement_keeps_a_childs_room);
+    owner_.complain("it cannot split: " + owner_.address_of(head) + " has no room for another log");
     co_return false;
   }
   if (!co_await touch_heads()) co_return false;

@@ -17,6 +17,7 @@ class Splitter {
   void follow_view(std::function<bool()> birth_is_due);
   // Whether only a pause is lacking, for which reconfigure() calls the next two.
   bool ready();
+  bool has_lacked_room() const { return has_lacked_room_; }
   // Before the fence. Nothing that it does matters unless the split is committed.
   Task<bool> give_extents();
   // With every log sealed. It replaces `next` by the view that commits the split.
@@ -43,6 +44,7 @@ class Splitter {
   Extents& extents_;
   std::vector<Copy> heads_;
   bool watches_ = false;
+  bool has_lacked_room_ = false;
   bool has_its_turn_ = false;
   bool child_has_served_ = false;
   Scope tasks_;

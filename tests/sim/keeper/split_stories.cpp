@@ -456,23 +456,47 @@ void the_keys_of_one_place_crowd_an_index(Stage& stage) {
          "the index rests at the size that its most crowded tables need");
 }
 
+// A split that lacks room tries again for ever.
+void expect_split_in_time(Stage& stage, uint32_t shards, const std::string& why) {
+  ask_for_shards(stage, shards);
+  const Duration end = stage.world.now() + 25s;
+  stage.await("the shards split", [&] { return stage.views().size() == shards || stage.world.now() > end; });
+  expect(stage.views().size() == shards, why);
+  stage.await_whole();
+}
+
+void an_announcement_has_taken_the_room_of_a_childs_log(Stage& stage) {
+  stage.put_some(12, 10);
+  stage.edit([](Spec& spec) {
+    spec.tuning.keys = 20'000;
+    spec.tuning.homes = 1;
+  });
+  stage.world.run_for(4s);
+  expect_split_in_time(stage, 4, "an empty index makes way for a split");
+}
+
 // The index is small enough to be rehashed at once, but no second one fits beside it.
 void a_split_follows_an_announcement(Stage& stage) {
   stage.put_some(12, 10);
   stage.edit([](Spec& spec) { spec.tuning.keys = 20'000; });
   stage.await("the index takes about half of its server", [&] { return stage.view().slots() > 8000; });
   expect(!is_aligned(stage.view()), "a part of it crosses the middle");
-  ask_for_shards(stage, 2);
-  const Duration end = stage.world.now() + 10s;
-  stage.await("the shard splits", [&] { return stage.views().size() == 2 || stage.world.now() > end; });
-  expect(stage.views().size() == 2, "a split needs no room for a second index");
-  stage.await_whole();
+  expect_split_in_time(stage, 2, "a split needs no room for a second index");
 }
 
 }  // namespace
 
 std::vector<Story> split_stories() {
   return {
+      {"AnAnnouncementHasTakenTheRoomOfAChildsLog",
+       an_announcement_has_taken_the_room_of_a_childs_log,
+       {.servers = 8,
+        .fold_age_ms = 200,
+        .log_bytes = 64 * kKiB,
+        .region_bytes = 448 * kKiB,
+        .view_bytes = 16 * kKiB,
+        .most_splits = 2},
+       {"announcement_keeps_a_childs_room"}},
       {"ASplitFollowsAnAnnouncement",
        a_split_follows_an_announcement,
        {.servers = 6, .fold_age_ms = 10, .most_splits = 1},
