@@ -128,7 +128,15 @@ std::vector<Story> survivor_stories() {
                               .extent_bytes = 16 * kKiB,
                               .spare_voters = 5,
                               .region_bytes = 512 * kKiB};
+  Stage::Cast at_level_4 = kCast;
+  at_level_4.level = 4;
   return {
+      // nearly-full-shard-stops-folding
+      {"ANearlyFullShardAtLevel4IsOverwritten",
+       a_nearly_full_shard_is_overwritten_beside_a_retired_copy<1>,
+       at_level_4,
+       {},
+       "overwrites go on while the index is copied"},
       {"ANearlyFullShardLosesItsHomeAndIsOverwritten",
        a_nearly_full_shard_is_overwritten_beside_a_retired_copy<0>,
        kCast,
