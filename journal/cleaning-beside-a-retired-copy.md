@@ -24,6 +24,19 @@ Stale clients of that copy were not the reason. Their leases ended before the sh
 
 **Still open.** Fold notes stay in the log until the index is copied. By arithmetic 10 million overwritten keys fill a log of 256 MiB, and a third as many fill the part that writers keep out of.
 
+## At full size
+
+One shard had 62.5 million small keys in 96% of its usable room, and a keeper with a link of 1 Gbit/s, on a busy machine. Its standby was killed. Each row is one run. With no fault the higher load passed, while cleaning moved 11 MiB/s of the 13 that it could.
+
+| keeper | overwrites a second | garbage at the crash | the index copy | outcome |
+|---|---|---|---|---|
+| With this change | 80,000 | 631 MiB, about all that fits | about 75 s | **3.7 million of 20 million requests failed,** from 58 s after the crash to the end. None was wrong. |
+| With this change | half as many | 636 MiB | about 75 s | The log stayed under 90 MiB until the shard was whole. |
+| Without it | 80,000 | 261 MiB | about 62 s | None failed. It had 370 MiB more room, so this is no comparison. |
+
+**So the bug is narrower, and not closed.** Cleaning moved 5 MiB/s beside the copy, and 9 beside the count that follows. From reading, each of its parts waits for a step of the copy, which holds the slots' lock. During the count the keeper's link was three quarters used.
+More for cleaning would delay protection, and was not tried. No run had the old keeper with the shard at its limit.
+
 ## Where it meets other features
 
 | it meets | the rule, and its test |
