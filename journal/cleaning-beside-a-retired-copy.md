@@ -31,7 +31,7 @@ One shard had 62.5 million small keys in 96% of its usable room, and a keeper wi
 | keeper | overwrites a second | garbage at the crash | the index copy | outcome |
 |---|---|---|---|---|
 | With this change | 80,000 | 631 MiB, about all that fits | about 75 s | **3.7 million of 20 million requests failed,** from 58 s after the crash to the end. None was wrong. |
-| With this change | half as many | 636 MiB | about 75 s | The log stayed under 90 MiB until the shard was whole. |
+| With this change | half as many | 636 MiB | about 75 s | None of 24 million failed, and the longest took 86 ms. |
 | Without it | 80,000 | 261 MiB | about 62 s | None failed. It had 370 MiB more room, so this is no comparison. |
 
 **So the bug is narrower, and not closed.** Cleaning moved 5 MiB/s beside the copy, and 9 beside the count that follows. From reading, each of its parts waits for a step of the copy, which holds the slots' lock. During the count the keeper's link was three quarters used.
