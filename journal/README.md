@@ -210,6 +210,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A quick CI in which every test counts](quick-ci.md)
 - [Taking luck out of the simulator's tests](luck-in-ci.md)
 - [Scripts of fixed bugs on a starved machine](scripts-on-a-starved-machine.md)
+- [The soak's scripts before 0.5.0](soak-of-0.5.md)
 - [Set-ups of scripts that depended on chance](chancy-set-ups.md)
 - [The test of a drain on a crowded core](drain-test-on-one-core.md)
 - [Long runs of release 0.1.0](runs-of-release-0.1.md)

@@ -35,7 +35,7 @@ The prototype had a second copy of the commit and of the deed's conditions, and 
 - A batch also claims for a put with a version, and uses held numbers. If all its puts hold one, it takes two rounds, as rows did.
 - A batch whose route is being checked waits up to 10 ms for that. At first it went to rows, and an independent test found that a cluster with no lease then batched nothing, and had lost its deeds too.
 - A `VerbRun` gives many verbs one entry for their replies. The prototype's missed a notice of a cut in its middle, which left the publishes behind it in doubt for no reason.
-- A waiter looks six times, each after its own age, and at most 25 ms apart, or [longer among starved clients](time-at-the-peak.md#what-each-change-gains-by-itself). The prototype waited for as long as the latch was fresh, so a dead holder cost 200 ms.
+- A waiter looks six times, each after its own age, and at most 25 ms apart, or [longer among starved clients](time-at-the-peak.md#what-each-change-gains-by-itself), but never for over half its time. The prototype waited for as long as the latch was fresh, so a dead holder cost 200 ms.
 
 The waiter's rule is that of any overwritten put, and `tests/model/waiter_test.cpp` checks it in 479,000 states. Each of its eight conditions is needed.
 

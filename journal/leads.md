@@ -110,6 +110,8 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - With no keeper, `accept-loss` now stops before it stores an acceptance. So `accept-loss-stays-armed` and `lapsed-no-backup-stays-armed` no longer reach its lapse, which only two stories do.
 - The older rule of `hand_over_without_etcd` has no mutant.
 - No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
+- On starved cores, `slow-tick-inserts-reach-their-deadline` and `drain-starves-a-ticking-game` fail more often than with 0.4.0. [The soak's entry](soak-of-0.5.md#the-two-regressions-are-open) has the runs and the suspects.
+- A full batch waits for the replies to the last step, for up to 250 ms. Whether it should has not been measured.
 - The soak's scripts had these unexpected results at `f87096f6`, with 16 running at once.
   - `rehashes-starve-moves` had 304,003 of 4 million puts refused as full. [Its file](bugs/rehashes-starve-moves.md) has the cause and the fix.
   - `busy-keeper-yields-in-a-failover` took 13.9 s in one transfer, and about 8 s in two more runs. It has also failed at `48b2b909` on a busy machine.

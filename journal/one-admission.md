@@ -166,4 +166,4 @@ It only refuses, before a request has any effect, and it stores nothing. `Store:
 | Ten times the size | A batch looks at two allowances for each shard, and a request at one. |
 
 `AnOverloadedHomeIsGivenARest`, `ATickThatComesInAGapKeepsItsDeadline` and `AFullBatchIsNotHeld` tested the gap. Their promises are now those of `ALateHomeGetsFewerAndLargerMessages`, `AGetBehindALongStepKeepsItsDeadline` and `AFirstBatchIsAcceptedWhole`.
-`ASlowedClientTakesNoBurstOfWrites` is back, and so are the 90th percentile of `EveryServerIsOfferedTwiceWhatItCanTake` and the count of held ticks in `LostPacketsAreNotTakenForOverload`. With the gap's probe gone, a tick counts as held if it has not left after 11 ms.
+`ASlowedClientTakesNoBurstOfWrites` is back, and so are the 90th percentile of `EveryServerIsOfferedTwiceWhatItCanTake` and the count of held ticks in `LostPacketsAreNotTakenForOverload`. With the gap's probe gone, a tick counts as held if it has not left after 1 ms. `AFullBatchIsNotHeld` and the check of one stall [came back later](soak-of-0.5.md#three-checks-that-had-become-weaker).
