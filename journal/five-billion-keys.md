@@ -6,7 +6,7 @@ It cannot say what the links make of the load, whether a view and a status of th
 The smallest cluster that holds them has 40 servers with 32 GiB each. Those machines also run loaders, so that only keepers and a few clients need others.
 
 **The answer is no, for `f5ab3f5d`.** Forty servers of 30 GiB said "full" at 4.01 billion keys. With ten more the cluster reached 4.55 billion, and then one fault of keepers stopped writes for minutes.
-A crash at that size paused its shards for 75 to 232 ms. No answer was wrong, and no write was lost. [Three faults at size](three-faults-at-size.md) has the causes, and two fixes that have not run at this size.
+A crash at that size paused its shards for 75 to 232 ms. No answer was wrong, and no write was lost. [Three faults at size](three-faults-at-size.md) has the causes, and two fixes. With them [one group of the four](one-group-of-the-fleet.md) held its share.
 
 ## Method
 

@@ -57,7 +57,7 @@ The rehearsal at a tenth of the size had extents of 2 MiB. Each of its steps fil
 | In three, by way of 9 and 85 million | 338 | 169 | 109 million |
 | **In one sweep, with several parts at once** | 22 | 167 | 112 million |
 
-Limiting a sweep's growth lost, since it takes more pauses and still leaves gaps. The cost of the fix is the keeper's memory: by arithmetic about 140 MB for each shard during such a step, where it was 25. Growth of up to 2.5 times is planned as before. The test is `RehashPlan.AnIndexThatGrowsManyfoldInOneSweepFillsItsExtents`. **No cluster has run with it,** and the simulator's small geometries do not reach the change.
+Limiting a sweep's growth lost, since it takes more pauses and still leaves gaps. The cost of the fix is the keeper's memory: by arithmetic about 140 MB for each shard during such a step, where it was 25. Growth of up to 2.5 times is planned as before. The test is `RehashPlan.AnIndexThatGrowsManyfoldInOneSweepFillsItsExtents`. [One group has since run with it](one-group-of-the-fleet.md). The simulator's small geometries do not reach the change.
 
 ## 3. The indexes shrank and grew again
 
