@@ -26,7 +26,7 @@ They showed only when both releases ran at the same moment on starved cores, wit
 ## The two regressions are open
 
 No accepted put of the slow poller failed. The guess was that a wake-up which is 10 ms late takes away the excuse for a tick of 600 ms, in `RequestBudget::note_overslept`.
-A trial counted such a wake-up only if it explained a quarter of the absence. It still refused puts in 4 of 8 runs, beside 3 of 4 without it, and was not kept. Nobody has read which limit refuses them.
+A trial counted such a wake-up only if it explained a quarter of the absence. It still refused puts in 4 of 8 runs, beside 3 of 4 without it, and was not kept. In one run with the trial, the allowance refused them from the fifth tick on, with about 1,500 in flight. So its rule for a shard that has ended nothing yet is the next suspect.
 
 The drain's failures were not traced. Nine more runs of each release, with that trial, gave 3 and 1. A suspect is `LateServers::follow_common_queue`, which may take a slow poller's tick for a queue, and then lets a step wait for up to 250 ms.
 
