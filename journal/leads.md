@@ -23,6 +23,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 - With an empty etcd and empty servers, no message names `create --for-restore`.
 - A restore's record of its loads has [some gaps](record-of-loads.md#what-is-left).
+- A restore takes a page for lost if its servers are dropped and refuse connections (`has_ended`). So a firewall that rejects more than `m` of them just then might make it replace a sound collection with the backup's. From reading.
 - An archiver's `/health` is always 200.
 - `up` and a restore into a new cluster have no etcd that could know of a dropped archiver, so the operator must name every copy.
 - While given-up slots await a backup, no sync succeeds (in the manual).

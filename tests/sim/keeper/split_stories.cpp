@@ -457,9 +457,9 @@ void the_keys_of_one_place_crowd_an_index(Stage& stage) {
 }
 
 // A split that lacks room tries again for ever.
-void expect_split_in_time(Stage& stage, uint32_t shards, const std::string& why) {
+void expect_split_in_time(Stage& stage, uint32_t shards, Duration limit, const std::string& why) {
   ask_for_shards(stage, shards);
-  const Duration end = stage.world.now() + 25s;
+  const Duration end = stage.world.now() + limit;
   stage.await("the shards split", [&] { return stage.views().size() == shards || stage.world.now() > end; });
   expect(stage.views().size() == shards, why);
   stage.await_whole();
@@ -472,7 +472,7 @@ void an_announcement_has_taken_the_room_of_a_childs_log(Stage& stage) {
     spec.tuning.homes = 1;
   });
   stage.world.run_for(4s);
-  expect_split_in_time(stage, 4, "an empty index makes way for a split");
+  expect_split_in_time(stage, 4, 25s, "an empty index makes way for a split");
 }
 
 // The index is small enough to be rehashed at once, but no second one fits beside it.
@@ -481,7 +481,7 @@ void a_split_follows_an_announcement(Stage& stage) {
   stage.edit([](Spec& spec) { spec.tuning.keys = 20'000; });
   stage.await("the index takes about half of its server", [&] { return stage.view().slots() > 8000; });
   expect(!is_aligned(stage.view()), "a part of it crosses the middle");
-  expect_split_in_time(stage, 2, "a split needs no room for a second index");
+  expect_split_in_time(stage, 2, 10s, "a split needs no room for a second index");
 }
 
 }  // namespace
