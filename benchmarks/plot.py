@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/benchmarks.md, in docs/figures."""
+"""Draws the plots in docs/figures."""
 
 import argparse
 import json

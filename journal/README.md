@@ -15,6 +15,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Figures after batches](figures-after-batches.md)
 - [Where the time goes at the peak](time-at-the-peak.md)
 - [Figures after the gateway's runs](figures-after-runs.md)
+- [The figures of 0.5.0](figures-of-0.5.md)
 - [What limits the peak, the servers and a failover's backlog](peak-on-shared-cores.md)
 - [The switches that are off by default](switches.md)
 - [Figures of the builds before 0.5.0](figures-before-0.5.md)
