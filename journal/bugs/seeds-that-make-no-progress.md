@@ -1,6 +1,6 @@
 # `seeds-that-make-no-progress`
 
-**Found by** the simulator at `1b1f6bc5`, and the last at `59e0b47a`. No answer was wrong in any of them. Each was traced at a commit where it still fails, because a later one only gives it another run.
+**Found by** the simulator at `1b1f6bc5`, and the last two at `59e0b47a` and `31ad4b06`. No answer was wrong in any of them. Each was traced at a commit where it still fails, because a later one only gives it another run.
 
 ## A dead server got a vote (94024299 and 94042430)
 
@@ -39,3 +39,17 @@ The simulator's operator runs that only if the servers' memory bears the doubt o
 **Fix.** It also waits while it holds any voter. Only with neither a copy nor a voter left does the loss look like a power cut. The cost is that of [`moved-server-counts-as-gone`](whole-too-early.md#moved-server-counts-as-gone).
 
 **Test.** `TheStandbyMovesUnseenAsTheHomeRestarts` failed in 20 of 20 seeds without the fix, and passed 300 with it.
+
+## A dead server took a silent one's vote (7200003561)
+
+**How it showed.** At 2+1 on four servers, a shard waited for the operator although its home had a complete copy and enough blocks were left. The seed fails at `e36ef23c` too.
+
+**Cause.** A server had moved to the address of one that had long been dead, and then fell silent. Of two members that were down at one address, the last to join counted as the one that was there. So the silent one counted as displaced, and its vote went to the dead one. After one crash the dead were a quorum, and the silent server had no say when it returned.
+
+| option | verdict |
+|---|---|
+| **A member that goes down is listed after those that it had displaced** | Chosen. The format stays as it is, and the order changes only in this case. `settle_rack` went by that order, and now goes by ids. |
+| A displaced voter keeps its vote while its successor is down | The view looks the same after an ordinary restart, where it would give the vote to the dead one. |
+| The simulator counts a dropped server as a crash, as the first promise does | It would test less. Servers that are down keep their votes for just this case. |
+
+**Test.** `AServerFallsSilentAtADeadOnesAddress` failed in 20 of 20 seeds without the fix, and passed 100 with it.

@@ -149,7 +149,7 @@ struct View {
     return {{.table_slots = static_cast<uint32_t>(slots()), .epoch = index_epoch}};
   }
   const Member* member(uint32_t id) const;
-  // Of the members with that address, the one that is up, or else the last to join.
+  // Of the members with that address, the one that is up, or else the last that was. Keepers list it last.
   const Member* member_at(const std::string& address) const;
   bool is_displaced(const Member& member) const { return member_at(member.address)->id != member.id; }
   bool is_up(uint32_t id) const;

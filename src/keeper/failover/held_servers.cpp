@@ -25,6 +25,16 @@ constexpr Duration kBetweenRechecks = 1s;
 // A failover that has not begun by then lacks something, and the slow copy is better than none.
 constexpr Duration kLongestShunning = 2s;
 
+// Going down must not make a member displaced by one that it had displaced. See View::member_at.
+void list_fallen_last(const View& before, View& next) {
+  for (const Member& member : before.members) {
+    const auto now = std::ranges::find(next.members, member.id, &Member::id);
+    if (member.up && now != next.members.end() && next.is_displaced(*now) &&
+        !next.member_at(now->address)->up)
+      std::rotate(now, now + 1, next.members.end());
+  }
+}
+
 }  // namespace
 
 HeldServers::HeldServers(Env& env, Coordinator& coordinator, Secret secret, const HealthBoard& board,
@@ -552,6 +562,7 @@ void HeldServers::update_members(View& next) const {
                             welcome.load.host});
   }
   forget_displaced(next);
+  list_fallen_last(view_, next);
   std::erase_if(next.retired, [&](const Copy& copy) { return next.member(copy.member) == nullptr; });
 }
 

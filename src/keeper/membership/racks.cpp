@@ -1,6 +1,6 @@
 #include "keeper/membership/racks.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "base/check.h"
 
@@ -27,10 +27,12 @@ std::string settle_rack(View& view, uint32_t last_known, const std::string& addr
   if (TESSERA_MUTANT(rack_of_first_address)) return listed.rack;
   if (TESSERA_MUTANT(rack_of_first_host)) return own.rack;
   const auto latest_with = [&](auto field, const auto& value) -> Member* {
-    for (Member& member : std::views::reverse(view.members)) {
-      if (member.id <= last_known && member.*field == value) return &member;
+    Member* latest = nullptr;
+    for (Member& member : view.members) {
+      if (member.id <= last_known && member.*field == value && (latest == nullptr || member.id > latest->id))
+        latest = &member;
     }
-    return nullptr;
+    return latest;
   };
   if (const Member* earlier = latest_with(&Member::host, host); earlier != nullptr && listed.host != host)
     return earlier->rack;

@@ -463,6 +463,26 @@ void a_server_loses_a_borrowed_address_before_its_own_has_answered(Stage& stage)
          "it is the same member, at its own address again");
 }
 
+// The dead one joined later, and is still listed at that address. With its vote and the standby's, the dead
+// would be a quorum.
+void a_server_falls_silent_at_a_dead_ones_address(Stage& stage) {
+  stage.put_some();
+  const Servers others = stage.bystanders();
+  ServerProcess& alive = *others[0];
+  const uint32_t member = move_to_the_address_of(*others[1], alive, stage);
+  stage.await_whole();
+  alive.machine.pause();
+  stage.await("it is down", [&] { return !stage.view().is_up(member); });
+  stage.world.run_for(1s);
+  ServerProcess& crashed = stage.standby();
+  crashed.kill();
+  alive.machine.resume();
+  stage.await("the shard goes on with the two that run", [&] {
+    return stage.view().active && stage.view().is_up(member) &&
+           !stage.view().member_at(crashed.role.address)->up;
+  });
+}
+
 // Restarts `server`, so that it first joins under the address of `dead`. Returns its member id.
 uint32_t join_under_the_address_of(ServerProcess& dead, ServerProcess& server, Stage& stage) {
   dead.kill();
@@ -1068,6 +1088,10 @@ std::vector<Story> identity_stories() {
       {"AServerLosesABorrowedAddressBeforeItsOwnHasAnswered",
        a_server_loses_a_borrowed_address_before_its_own_has_answered,
        {},
+       {}},
+      {"AServerFallsSilentAtADeadOnesAddress",
+       a_server_falls_silent_at_a_dead_ones_address,
+       {.servers = 4},
        {}},
       {"AServerLosesTheAddressUnderWhichItJoined",
        a_server_loses_the_address_under_which_it_joined,
