@@ -78,6 +78,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - `usable_bytes` of the shard with the skewed index still goes by its keys, and not by that index. The cluster's figure multiplies the least shard's.
 - The random seeds have no uneven shards near the capacity. Only the stories do.
 - Speed: each reading of the extent tables has one READ of 16 bytes more for each neighbour's copy. It was not timed.
+- `upgrade-of-an-overfull-cluster` takes no puts for 30 s after its deletes in about one run of twelve. It is untraced.
 - A full shard does not sort its segments, so its split waits for deletes or a server.
 - The limit on a shard that is to split takes its pieces to be alike.
 - A client with over 1,024 waiting inserts, or over eight for each save of an unknown key, still has such saves refused.
@@ -96,12 +97,10 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 
 ## Gaps in the tests
 
-- 25,750 fresh seeds ran up to `fc5a4c05`, and found one wrong answer, which is mended. None has run on the expiry horizon in transactions.
+- [36,000 fresh seeds](soak-of-0.5.md#the-rest-of-the-soak) ran before 0.5.0, and three made no progress. So more seeds are likely to find more.
 - No story fails over with a tombstone of format 3 in the log, or kills a keeper in a rehash that stays one table.
-- `accept-loss-stays-armed` and `lapsed-no-backup-stays-armed` no longer reach the lapse of an acceptance. Two stories do.
 - No script tries `tessera upgrade` beside forgotten old programs, since no level is left to raise. `lib/roll.py` of `209b6c9d` has the checks for the next one.
 - Only the soak runs the tests of `no-backup-misses-damage-since-the-refill`, `interrupted-restore-spoils-a-later-rollback`, `up-refuses-after-a-failed-up`, `restore-hangs-after-a-second-power-cut` and `up-hangs-when-an-archiver-dies`.
-- 60,000 fresh seeds ran at `1b1f6bc5`, and seven failed. One of those is mended. So more seeds are likely to find more.
 - `backup-replaces-new-file`, which CI runs, has about 0.7 s to stop a backup.
 - No test of CI shows that the value which a sync reads counts against `max_in_flight_mib`. In one run, 300 syncs of 1 MiB under a limit of 8 MiB peaked at 19 MiB.
 - An independent test has only read `37cd895f`, `80946b00`, `ae59c557` and `4cd7fe50`, and none has seen `af0f1450` or `e99f378e`.
@@ -109,6 +108,7 @@ None of these has been fixed or ruled out. Unless a line says otherwise, it come
 - Most stories have played only 50 seeds beyond CI's, so more that fail one seed in 100 are likely. `sim_test odds stories --from N` finds them.
 - The mutant `words_tear` has no story, and its hunt needs about 400 seeds.
 - With no keeper, `accept-loss` now stops before it stores an acceptance. So `accept-loss-stays-armed` and `lapsed-no-backup-stays-armed` no longer reach its lapse, which only two stories do.
+- An independent test has only read `43690074`, `edb26137`, `bdbe3c95`, `7a3e9d81`, `35ad8a93`, `44230259`, `e35280fd`, `31ad4b06` and `56f62a03`, and none has seen `7d88883e`. Recorded loads under faults have run on them.
 - The older rule of `hand_over_without_etcd` has no mutant.
 - No independent test has aimed at `4c74d3d8` and `ecd003d9` (admission and indexes), `9975d08f` (flushes and stops), `c2b23f08` (handovers), `8b3908e7` (the replay), or `41b6226b`, `1e94ba81` and `df7d9d7b` (restores). Recorded loads under faults have run on them.
 - On starved cores, `slow-tick-inserts-reach-their-deadline` and `drain-starves-a-ticking-game` fail more often than with 0.4.0. [The soak's entry](soak-of-0.5.md#the-two-regressions-are-open) has the runs and the suspects.

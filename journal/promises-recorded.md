@@ -54,6 +54,8 @@ Faults were kills, pauses, restarts, and cut, lossy or slow links. A power cut a
 
 Earlier runs on `e36ef23c` had 306,000 more requests of the new load and 32 more power cuts under it, with the same result.
 
+The whole check ran again on `7d88883e`, after the last fixes, with 271,000 requests of the new load and nine power cuts. The result was the same. One of its runs ended early, when the rig tried to freeze a recorder that it did not have, and passed when it was repeated.
+
 ## What it found
 
 **An archived collection that has pages stops taking writes while an archiver is dead.** Only one that had pages before it was archived has any. A merge syncs before it names a level (`Merges::run`), and a sync waits for every archiver. So the changes stay in the head until that is full.

@@ -4,6 +4,8 @@
 
 They ran on `e36ef23c`, twelve at once, on 32 cores with a load average of up to 180. All 20 long scripts passed, and 577 of the 588 others gave the expected result. None of the eleven showed a loss or a wrong answer.
 
+[The rest of the soak](#the-rest-of-the-soak) ran on later commits.
+
 ## Load or regression
 
 Each of nine ran again on four cores at a high priority, and all but one in turn with 0.4.0. **Every one of those runs gave the expected result, which hid two regressions.**
@@ -22,6 +24,7 @@ They showed only when both releases ran at the same moment on starved cores, wit
 | `one-place-fills-its-whole-group`, which is open | It passed | Both releases showed the bug twice | | Chance |
 
 `upgrade-from-first-release` and `upgrade-from-second-release` failed because `92a61f03` had taken the changelog out of the message that a cluster of 0.1 or 0.2 gets. `f47d2ded` put it back.
+The second script then met a crash: a restore that came right after `create` divided by the geometry of a shard that no keeper had published yet. A restore now waits for every shard's view, as a cold start does. `restore-meets-an-unpublished-shard` showed the crash in 2 of 8 runs, and in none of 8 with the fix.
 
 ## The two regressions are open
 
@@ -45,3 +48,22 @@ With steps that wait although nothing is owed, the stories of a stall and of a f
 
 The same review suspected that nothing kept a put's wait for its rival within its deadline. That was so: after a first round of 7 ms, one stalled rival failed a put with a timeout of 160 ms, in 100 of 100 seeds.
 A put now waits for at most half its time, and then writes its own record. The story is `AWaiterGivesUpBeforeItsDeadline`, with the mutant `waiter_ignores_deadline`.
+
+## The rest of the soak
+
+The parts ran one by one, and all but the last quiet scripts beside other work. `7d88883e` has the release's source. The soak's fresh seeds of the stories did not run.
+
+| part | commit | result |
+|---|---|---|
+| `chaos` at 4+1 and at 4+2, for 600 s each | `31ad4b06` | Both passed, with 14.0 million operations and 797 faults. The longest wait was 5.1 s. |
+| `chaos --trades` | `31ad4b06` | It passed, with 3.0 million trades and 308 faults. |
+| 301 scripts on upgrades, restores, losses, etcd, keepers and room | `7d88883e` | 299 gave the expected result, and two gave no verdict. |
+| A loaded cluster of 0.4.0 with an archive, rolled under faults | `7d88883e` | 1.1 million operations and 6,469 synced orders were right. With no faults, none of 1.3 million requests failed. |
+| The data of 0.1, 0.2, 0.3 and the first build of 0.4.0 | `7d88883e` | Every key came through. |
+| The 15 quiet scripts | Four on `31ad4b06`, and the rest on `7d88883e` | Eleven passed. `first-batches-of-a-storm` and `large-shards` showed their open bugs, and `long-replay-never-ends` failed. `full-size-shard-waits` was stopped before its end. |
+| `./run demo` from a fresh clone | `7d88883e` | None of 6.2 million operations failed, was wrong or was lost. |
+| 36,000 fresh seeds, of the 100,000 that were wanted | 16,000 on `e36ef23c`, 10,000 on `31ad4b06` and 10,000 on `7d88883e` | None lost data or answered wrongly. Three made no progress, and all three fail on `e36ef23c` too. |
+
+- Seed 7200003561 [is mended](bugs/seeds-that-make-no-progress.md). The other two are [known issues](../docs/known-issues.md), described from their traces, and their causes were not looked for. They hold only until the source changes.
+- `upgrade-of-an-overfull-cluster` took no puts for 30 s after its deletes in 2 of 23 runs, and in 1 of 12 with the keepers of `e36ef23c`. That is untraced. `accept-loss-deletes-repairable-key` could not find its slot once, and passed the next run.
+- `long-replay-never-ends` failed alike with 0.4.0, because its set-up met `unwatched-crash-waits`. With a gateway as the witness it passed in 2 s, which is too soon for a long replay. So it now fills the log while folding is paused, and requires 1 GiB there. It passed its one run, after 20 s.

@@ -2,7 +2,7 @@
 # Marks: quiet
 """A failover with a long log to replay ends, also when there are two keepers.
 
-The keepers are down while small puts fill a log of 4 GiB, the home dies, and the keepers start again. The
+Folding is paused while small puts fill a log of 4 GiB. The keepers die with the home, and start again. The
 control starts only one of them. The script allows 60 s and not 10, since the replay itself takes over 10. It
 needs 3 minutes and 11 GB. A thread that sorted for 3 s used to count as stuck, and the two keepers then took
 the shard from each other for ever.
@@ -12,6 +12,7 @@ import sys
 import time
 from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, verdict
+from lib.membership import must
 
 
 FILL = r"""
@@ -30,10 +31,14 @@ int main(int, char** words) {
 isolate()
 with ByHand(memory="32GiB", shards=1, log_size="4GiB") as cluster:
     fill, home = cluster.build(FILL), cluster.node_at(cluster.home())
-    cluster.kill(*cluster.keepers)
+    must(cluster, "tune", fold_paused=1)
     if any([writer.wait() for writer in [cluster.spawn(fill, prefix) for prefix in "ab"]]):
         sys.exit("a writer failed")
-    cluster.kill(home)
+    if (logged := cluster.status()["log_bytes"]) < 1 << 30:
+        sys.exit(f"the log holds only {logged} bytes")
+    cluster.gateway(threads=1)  # Unless something watches the servers, the shard waits for its dead home.
+    time.sleep(2)
+    cluster.kill(*cluster.keepers, home)
     start = time.monotonic()
     for keeper in cluster.keepers[: 1 if CONTROL else None]:
         cluster.boot(keeper)
