@@ -58,7 +58,7 @@ The parts ran one by one, and all but the last quiet scripts beside other work. 
 | `chaos` at 4+1 and at 4+2, for 600 s each | `31ad4b06` | Both passed, with 14.0 million operations and 797 faults. The longest wait was 5.1 s. |
 | `chaos --trades` | `31ad4b06` | It passed, with 3.0 million trades and 308 faults. |
 | 301 scripts on upgrades, restores, losses, etcd, keepers and room | `7d88883e` | 299 gave the expected result, and two gave no verdict. |
-| A loaded cluster of 0.4.0 with an archive, rolled under faults | `7d88883e` | 1.1 million operations and 6,469 synced orders were right. With no faults, none of 1.3 million requests failed. |
+| A loaded cluster of 0.4.0 with an archive, rolled under faults | `7d88883e` | 1.1 million operations and 6,469 synced orders were right. In a second roll, with a rollback and dead homes, none of 1.3 million requests failed. |
 | The data of 0.1, 0.2, 0.3 and the first build of 0.4.0 | `7d88883e` | Every key came through. |
 | The 15 quiet scripts | Four on `31ad4b06`, and the rest on `7d88883e` | Eleven passed. `first-batches-of-a-storm` and `large-shards` showed their open bugs, and `long-replay-never-ends` failed. `full-size-shard-waits` was stopped before its end. |
 | `./run demo` from a fresh clone | `7d88883e` | None of 6.2 million operations failed, was wrong or was lost. |
