@@ -70,5 +70,6 @@ with Cluster(memory=f"{REGION_MIB}MiB", prefault=True) as cluster:
     peaks = [peak_mib(pid) for node, pid in sorted(cluster.pids.items()) if node.startswith("memd")]
 verdict(
     max(peaks) <= ALLOWED_MIB,
-    f"beside their regions the servers took {peaks} MiB, of {ALLOWED_MIB:.0f}; {right} of {CLIENTS} gets succeeded",
+    f"beside their regions the servers took {peaks} MiB, of {ALLOWED_MIB:.0f}; {right} of {CLIENTS} gets"
+    " succeeded",
 )

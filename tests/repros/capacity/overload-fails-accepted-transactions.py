@@ -37,7 +37,8 @@ int main(int, char** argv) {
       for (int n = 0; n < 188; ++n) {
         const std::string a = key(), b = key();
         const std::vector<Request> steps{Request::put(a, value), Request::put(b, value)};
-        const bool taken = plain ? client.submit(steps[0]) == TESSERA_OK && client.submit(steps[1]) == TESSERA_OK
+        const bool taken = plain
+            ? client.submit(steps[0]) == TESSERA_OK && client.submit(steps[1]) == TESSERA_OK
                                  : client.submit(Request::transaction(steps)) == TESSERA_OK;
         if (!taken) ++refused, next -= 2;
       }

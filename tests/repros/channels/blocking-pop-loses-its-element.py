@@ -50,5 +50,6 @@ with ByHand(shards=2) as cluster:
 gone = pushed - received - left
 verdict(
     not gone,
-    f"{len(gone)} of {len(pushed)} confirmed jobs reached nobody in {crashes} rounds; the pops' errors were {dict(errors)}",
+    f"{len(gone)} of {len(pushed)} confirmed jobs reached nobody in {crashes} rounds; the pops' errors"
+    f" were {dict(errors)}",
 )

@@ -39,5 +39,6 @@ with Cluster(memory="256MiB") as cluster, tessera.Client(cluster.dir / "cluster.
     count, waited, saved = len(heard), time.monotonic() - sent, Resp(port)("SET", "save", b"s" * 100_000)
 verdict(
     count == 5 and saved == "OK",
-    f"{waited:.0f} s after the last message the reader had {count} of 5, and a SET of 100 kB answered {saved}",
+    f"{waited:.0f} s after the last message the reader had {count} of 5, and a SET of 100 kB answered"
+    f" {saved}",
 )

@@ -8,7 +8,6 @@ reply. It is a race, so a run can pass by chance. In the control nothing fails.
 """
 
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -61,5 +60,6 @@ with Cluster(memory="256MiB", shards=8, homes=4) as cluster:
     assert worker.poll() is None
 verdict(
     not unheard,
-    f"through {turn} pauses {heard} results came, and {unheard} that had been stored did not come within 12 s",
+    f"through {turn} pauses {heard} results came, and {unheard} that had been stored did not come within"
+    " 12 s",
 )

@@ -29,5 +29,6 @@ with Cluster(memory="512MiB") as cluster, tessera.Client(cluster.dir / "cluster.
     peak, left = peak_mib(gateway), int(Path(f"/proc/{gateway.pid}/statm").read_text().split()[1]) >> 8
 verdict(
     peak <= LIMIT_MIB + 1,
-    f"the gateway took {peak} MiB of a limit of {LIMIT_MIB}, and held {left} MiB 12 s after its last client had gone",
+    f"the gateway took {peak} MiB of a limit of {LIMIT_MIB}, and held {left} MiB 12 s after its last"
+    " client had gone",
 )

@@ -38,5 +38,6 @@ with Cluster(memory="512MiB") as cluster:
     count, sent, is_connected = len(heard), len(maps) + 40, reader.is_alive()
 verdict(
     count == sent or not is_connected,
-    f"40 s after it had begun to read again, it had {count} of {sent} messages; it is connected: {is_connected}",
+    f"40 s after it had begun to read again, it had {count} of {sent} messages; it is connected:"
+    f" {is_connected}",
 )

@@ -23,7 +23,8 @@ int main(int count, char**) {
   tessera::Client client;
   std::vector<std::string> names, healthy;
   for (int n = 0; n < 100; ++n) names.push_back("match:" + std::to_string(n));
-  for (auto& name : names) (void)client.put(name, "x"), (void)client.put("save:" + name, "x"), (void)client.publish(name, "x");
+  for (auto& name : names)
+    (void)client.put(name, "x"), (void)client.put("save:" + name, "x"), (void)client.publish(name, "x");
   std::puts("ready"), std::fflush(stdout), std::getchar();
   for (auto& name : names)
     if (client.call(Request::get("save:" + name).timeout(50ms)).found()) healthy.push_back("save:" + name);
@@ -32,11 +33,14 @@ int main(int count, char**) {
   auto next = std::chrono::steady_clock::now();
   for (int tick = 0; tick < 420; ++tick) {
     for (int n = 0; n < 300 && tick < 400; ++n)
-      (void)client.submit(count > 1 ? Request::put(names[n % 100], "goal") : Request::publish(names[n % 100], "goal"));
+      (void)client.submit(count > 1 ? Request::put(names[n % 100], "goal")
+                                    : Request::publish(names[n % 100], "goal"));
     for (int n = 0; n < 10 && tick < 400; ++n, ++offered)
-      if (client.submit(Request::put(healthy.at(n), "state").tag(1)) != TESSERA_OK) ++refused, why = client.last_error();
+      if (client.submit(Request::put(healthy.at(n), "state").tag(1)) != TESSERA_OK)
+        ++refused, why = client.last_error();
     for (next += 50ms; std::chrono::steady_clock::now() < next;)
-      for (const tessera_result& result : client.poll(1ms)) saved += result.tag == 1 && result.status == TESSERA_OK;
+      for (const tessera_result& result : client.poll(1ms))
+        saved += result.tag == 1 && result.status == TESSERA_OK;
   }
   std::printf("%d %d %d %s\n", offered, saved, refused, why.c_str());
 }
@@ -54,5 +58,6 @@ with Cluster(memory="256MiB", servers=6, groups=2, code="2+1", shards=2) as clus
         os.kill(pid, signal.SIGCONT)
 verdict(
     int(saved) > 0.95 * int(offered),
-    f"{saved} of {offered} writes to the healthy group were saved, and {refused} were refused: {' '.join(why)}",
+    f"{saved} of {offered} writes to the healthy group were saved, and {refused} were refused:"
+    f" {' '.join(why)}",
 )

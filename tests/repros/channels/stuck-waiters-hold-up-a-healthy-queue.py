@@ -3,8 +3,9 @@
 """A blocking pop on a healthy group gets an element that lies in its list, whatever keys the waiters before
 it have.
 
-Ten workers wait in BLMOVE on one queue, each for a list of its own in the other group. One more waits in BLPOP for
-15 s. The other group is paused, and 20 jobs are pushed. In the control the ten lists lie in the queue's group.
+Ten workers wait in BLMOVE on one queue, each for a list of its own in the other group. One more waits in
+BLPOP for 15 s. The other group is paused, and 20 jobs are pushed. In the control the ten lists lie in the
+queue's group.
 """
 
 import os

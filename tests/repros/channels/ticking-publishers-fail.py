@@ -45,9 +45,11 @@ void play(int game, bool puts) {
 
 int main(int count, char**) {
   std::vector<std::thread> games;
-  for (int game = 0; game < 100; ++game) games.emplace_back(play, game, count > 1), std::this_thread::sleep_for(11ms);
+  for (int game = 0; game < 100; ++game)
+    games.emplace_back(play, game, count > 1), std::this_thread::sleep_for(11ms);
   for (auto& game : games) game.join();
-  std::printf("[%ld, %ld, %ld, %ld, %ld]\n", +ok, +failed, +unknown, +refused, waited_ms / (ok + failed + unknown));
+  std::printf("[%ld, %ld, %ld, %ld, %ld]\n", +ok, +failed, +unknown, +refused,
+              waited_ms / (ok + failed + unknown));
 }
 """
 isolate()

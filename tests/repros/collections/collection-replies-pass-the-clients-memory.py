@@ -51,5 +51,6 @@ with Cluster(memory="512MiB") as cluster:
     accepted, failed, peak, longest = cluster.output(cluster.build(GAME), "strings" if CONTROL else "lists")
 verdict(
     peak <= MOST_MIB,
-    f"{accepted} reads ({failed} failed) took {peak} MiB under a limit of 32, and one poll took {longest:.2f} s",
+    f"{accepted} reads ({failed} failed) took {peak} MiB under a limit of 32, and one poll took"
+    f" {longest:.2f} s",
 )

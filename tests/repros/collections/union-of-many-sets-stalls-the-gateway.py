@@ -18,7 +18,10 @@ isolate()
 with Cluster(memory="512MiB", shards=2, silence_ms=5000) as cluster:
     gateway = cluster.start("gateway", port=PORT, threads=1)
     until(lambda: Resp(PORT)("PING") == "PONG", 10, "the gateway answers")
-    used = lambda: sum(map(int, Path(f"/proc/{gateway.pid}/stat").read_text().split()[13:15])) / 100
+
+    def used():
+        return sum(map(int, Path(f"/proc/{gateway.pid}/stat").read_text().split()[13:15])) / 100
+
     game, other, waits, done = Resp(PORT), Resp(PORT), [], False
     game.socket.settimeout(70), other.socket.settimeout(70)
     for n in range(128):

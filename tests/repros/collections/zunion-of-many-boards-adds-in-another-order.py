@@ -13,7 +13,12 @@ import operator
 from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
 
 DAYS, PLAYERS = range(16 if CONTROL else 30), range(50)
-score = lambda day, player: (day * 37 + player * 11) % 101 / 10
+
+
+def score(day, player):
+    return (day * 37 + player * 11) % 101 / 10
+
+
 isolate()
 with Cluster(memory="256MiB", shards=1, silence_ms=5000) as cluster:
     game = Resp(cluster.gateway())

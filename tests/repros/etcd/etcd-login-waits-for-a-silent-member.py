@@ -49,7 +49,8 @@ class Guarded(ByHand):
         }
         words = f"""etcd --name={node} --data-dir={node} --cert-file=cert.pem --key-file=key.pem
             --listen-client-urls={url} --advertise-client-urls={url} --listen-peer-urls={peers[node]}
-            --initial-advertise-peer-urls={peers[node]} --initial-cluster={",".join(map("=".join, peers.items()))}"""
+            --initial-advertise-peer-urls={peers[node]}
+            --initial-cluster={",".join(map("=".join, peers.items()))}"""
         self.processes[node] = self.spawn(*words.split(), cwd=self.dir, stderr=subprocess.DEVNULL)
         for words in LOGINS if node == self.etcds[-1] and not CONTROL else ():
             until(lambda: self.succeeds(f"etcdctl --endpoints {url} --cacert cert.pem {words}"), 20, words)

@@ -36,7 +36,8 @@ printf password-of-tessera > password
 
 class Guarded(ByHand):
     def etcdctl(self, words):
-        access = f"--endpoints https://{self.ips['etcd-0']}:2379 --cacert ca.pem --cert client.pem --key client.key"
+        access = f"--endpoints https://{self.ips['etcd-0']}:2379"
+        access += " --cacert ca.pem --cert client.pem --key client.key"
         return (
             subprocess.run(f"etcdctl {access} {words}".split(), cwd=self.dir, capture_output=True).returncode
             == 0
@@ -56,7 +57,8 @@ class Guarded(ByHand):
         words = (
             f"etcd --data-dir={node} --cert-file=member.pem --key-file=member.key --trusted-ca-file=ca.pem"
         )
-        words += f" --client-cert-auth --listen-client-urls=https://{host}:2379 --advertise-client-urls=https://{host}:2379"
+        words += f" --client-cert-auth --listen-client-urls=https://{host}:2379"
+        words += f" --advertise-client-urls=https://{host}:2379"
         self.processes[node] = self.spawn(*words.split(), cwd=self.dir, stderr=subprocess.DEVNULL)
         until(lambda: self.etcdctl("put history 0"), 20, "etcd answers")
         for number in range(200 * is_first):
@@ -80,6 +82,8 @@ with Guarded(shards=2) as cluster:
     has_noticed = "etcd has lost data" in log
 verdict(
     has_noticed and tries[-1].returncode == 0,
-    f"recover-etcd exited with {[done.returncode for done in tries]}: {(tries[-1].stdout + tries[-1].stderr).decode().strip()};"
-    f" the keeper has {'' if has_noticed else 'not '}noticed the loss, and last said: {log.splitlines()[-1][25:]}",
+    f"recover-etcd exited with {[done.returncode for done in tries]}:"
+    f" {(tries[-1].stdout + tries[-1].stderr).decode().strip()};"
+    f" the keeper has {'' if has_noticed else 'not '}noticed the loss, and last said:"
+    f" {log.splitlines()[-1][25:]}",
 )

@@ -23,8 +23,13 @@ def mixed(number, factor):
 
 def twin(start, key):
     """A key of 16 bytes with that start, which libstdc++ hashes as it does `key`."""
-    block = lambda text: mixed(int.from_bytes(text, "little"), FACTOR)
-    state = lambda text: (0xC70F6907 ^ 16 * FACTOR % WORD ^ block(text)) * FACTOR % WORD
+
+    def block(text):
+        return mixed(int.from_bytes(text, "little"), FACTOR)
+
+    def state(text):
+        return (0xC70F6907 ^ 16 * FACTOR % WORD ^ block(text)) * FACTOR % WORD
+
     return start + mixed(state(start) ^ state(key[:8]) ^ block(key[8:]), pow(FACTOR, -1, WORD)).to_bytes(
         8, "little"
     )

@@ -19,7 +19,9 @@ const Redis = require('ioredis'), [port, once] = process.argv.slice(1), redis = 
 let open = true, next = 0;
 redis.on('error', () => {}), process.stdin.on('end', () => open = false).resume();
 Promise.all([...Array(8)].map(async () => {
-  for (; open; ) await redis.call(...(once === 'True' ? ['ONCE', 'id'] : []), 'INCRBY', 'gold:' + next++, 100).catch(() => {});
+  for (; open; )
+    await redis.call(...(once === 'True' ? ['ONCE', 'id'] : []), 'INCRBY', 'gold:' + next++, 100)
+      .catch(() => {});
 })).then(() => (console.log(next), process.exit(0)));
 """
 with Cluster(memory="256MiB") as cluster:

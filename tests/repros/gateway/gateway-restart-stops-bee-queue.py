@@ -13,7 +13,8 @@ import time
 from lib.harness import CONTROL, Cluster, Resp, isolate, until, verdict
 
 TICKETS = r"""
-const queue = new (require('bee-queue'))('tickets', {redis: {host: '127.0.0.1', port: 6379}, isWorker: false});
+const queue = new (require('bee-queue'))(
+  'tickets', {redis: {host: '127.0.0.1', port: 6379}, isWorker: false});
 queue.on('error', () => {});
 require('readline').createInterface(process.stdin).on('line', async () => {
   const saves = await Promise.allSettled([...Array(20)].map(() => queue.createJob({}).save()));

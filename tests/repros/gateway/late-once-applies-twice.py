@@ -46,5 +46,6 @@ with Cluster(memory="256MiB", shards=1, silence_ms=3000) as cluster:
     gold = [int(each) for each in other("MGET", "gold:ann", "gold:bo")]
 verdict(
     gold == [100, 100],
-    f"one INCRBY 100 left {gold[0]} behind a BLPOP and {gold[1]} in a frozen gateway; the first sendings got {late}",
+    f"one INCRBY 100 left {gold[0]} behind a BLPOP and {gold[1]} in a frozen gateway; the first sendings"
+    f" got {late}",
 )

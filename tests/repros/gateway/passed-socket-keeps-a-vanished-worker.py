@@ -36,7 +36,8 @@ with Cluster(memory="256MiB") as cluster:
     gone = until(lambda: Resp(PORT), 10, "the gateway listens")
     gone("PING"), gone.socket.sendall(encode("BLPOP", "jobs", 0)), time.sleep(1)
     port = gone.socket.getsockname()[1]
-    rules = f"add chain ip t c {{ type filter hook input priority 0; tcp dport {port} drop; tcp sport {port} drop; }}"
+    drops = f"tcp dport {port} drop; tcp sport {port} drop;"
+    rules = f"add chain ip t c {{ type filter hook input priority 0; {drops} }}"
     subprocess.run(["nft", "-f", "-"], input=f"add table ip t\n{rules}\n", text=True, check=True)
     time.sleep(75)
     producer = Resp(PORT)

@@ -65,6 +65,7 @@ with Cluster(memory="256MiB", silence_ms=3000) as cluster, ThreadPoolExecutor(GA
 held = sum(longest > 1.5 for longest, _ in results)
 verdict(
     held <= GAMES // 4,
-    f"{held} of {GAMES} connections waited over 1.5 s for a SET, of which {GAMES // 4} share the script's thread; "
+    f"{held} of {GAMES} connections waited over 1.5 s for a SET, of which {GAMES // 4} share the script's"
+    " thread; "
     f"{sum(refusals for _, refusals in results)} SETs were refused",
 )

@@ -21,11 +21,13 @@ const [name, port] = [process.argv[1], Number(process.argv[2])], host = '127.0.0
 const io = () => new (require('ioredis'))({host, port}).on('error', ignore);
 ({
   socketio() {
-    const server = new (require('socket.io').Server)(9011, {adapter: require('@socket.io/redis-adapter').createAdapter(io(), io())});
+    const server = new (require('socket.io').Server)(
+      9011, {adapter: require('@socket.io/redis-adapter').createAdapter(io(), io())});
     let n = 0; setInterval(() => server.to('match:' + n++ % 16).emit('score', n), 20);
   },
   async colyseus() {
-    const {Server, Room} = require('@colyseus/core'), {WebSocketTransport} = require('@colyseus/ws-transport');
+    const {Server, Room} = require('@colyseus/core'),
+      {WebSocketTransport} = require('@colyseus/ws-transport');
     const presence = new (require('@colyseus/redis-presence').RedisPresence)({host, port});
     const driver = new (require('@colyseus/redis-driver').RedisDriver)({host, port});
     const server = new Server({greet: false, transport: new WebSocketTransport(), presence, driver});
@@ -34,10 +36,12 @@ const io = () => new (require('ioredis'))({host, port}).on('error', ignore);
   },
   players() {
     const client = new (require('@colyseus/sdk').Client)(`ws://${host}:9001`);
-    setInterval(() => client.joinOrCreate('duel').then(room => setTimeout(() => room.leave().catch(ignore), 1000), ignore), 100);
+    setInterval(() => client.joinOrCreate('duel')
+      .then(room => setTimeout(() => room.leave().catch(ignore), 1000), ignore), 100);
   },
   beequeue() {
-    const queue = new (require('bee-queue'))('tickets', {redis: {host, port}, stallInterval: 2000}).on('error', ignore);
+    const queue = new (require('bee-queue'))('tickets', {redis: {host, port}, stallInterval: 2000})
+      .on('error', ignore);
     queue.process(async () => {}), queue.checkStalledJobs(1000, ignore);
     setInterval(() => queue.createJob({}).save().catch(ignore), 50);
   },
@@ -69,6 +73,13 @@ with Cluster(memory="256MiB", shards=1) as cluster:
     for name in ended:
         print(
             name,
-            next((l.strip() for l in open(cluster.dir / name) if "UNAVAILABLE" in l or "UNKNOWN" in l), ""),
+            next(
+                (
+                    line.strip()
+                    for line in open(cluster.dir / name)
+                    if "UNAVAILABLE" in line or "UNKNOWN" in line
+                ),
+                "",
+            ),
         )
 verdict(not ended, f"the failover took {took:.1f} s, and ended {', '.join(ended) or 'no process'}")

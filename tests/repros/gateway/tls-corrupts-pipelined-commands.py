@@ -44,7 +44,7 @@ def report():
 
 
 def play(game):
-    """Returns the keys whose saves were confirmed, and the replies that were wrong. After one it reconnects."""
+    """Returns the keys whose saves were confirmed, and the wrong replies. After one it reconnects."""
     saved, wrong, number = [], [], 0
     while time.monotonic() < end:
         waiting, text, errors = [], b"", len(wrong)
@@ -89,6 +89,7 @@ foreign = sum(
 )
 verdict(
     not (None in values or other or wrong),
-    f"of {len(saved)} confirmed saves, {values.count(None)} were absent and {len(other)} had other bytes, which in "
+    f"of {len(saved)} confirmed saves, {values.count(None)} were absent and {len(other)} had other bytes,"
+    " which in "
     f"{foreign} were another connection's; {len(wrong)} replies were wrong",
 )

@@ -10,7 +10,7 @@ miss steps 2 and 3. In the control they get every step. The operator goes on onl
 import os
 import time
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived
 from lib.harness import CONTROL, isolate, verdict
 
 
@@ -59,6 +59,7 @@ with Machines(shards=2) as cluster:
     is_back = cluster.run("get", "inventory:ann", timeout_ms=3000).stdout == b"sword"
 verdict(
     CONTROL and is_back and not is_open,
-    f"check-secret passed all three steps; the old secret {'still opens a' if is_open else 'opens no'} server; after a"
+    f"check-secret passed all three steps; the old secret {'still opens a' if is_open else 'opens no'}"
+    " server; after a"
     f" power cut the synced key is {'back' if is_back else 'not back'}, and an archiver says: {said}",
 )

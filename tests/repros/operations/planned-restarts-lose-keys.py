@@ -30,5 +30,6 @@ with ByHand(memory="512MiB") as cluster:
 assert backup.returncode == 0 or b"lost" in backup.stderr, backup.stderr
 verdict(
     backup.returncode == 0,
-    f"a read of all keys ends with {backup.stderr.decode().strip()[-150:]!r}; accept-loss lists {listed[:200]!r}",
+    f"a read of all keys ends with {backup.stderr.decode().strip()[-150:]!r}; accept-loss lists"
+    f" {listed[:200]!r}",
 )

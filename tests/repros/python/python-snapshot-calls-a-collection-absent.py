@@ -28,5 +28,6 @@ with Cluster(memory="256MiB") as cluster, tessera.Client(cluster.dir / "cluster.
     )
 verdict(
     seen is not None and not (None in shown and not isinstance(ended, str)),
-    f"the snapshot gave {seen} for Ann's items; a transaction's function was shown {shown}, and it ended as {ended}",
+    f"the snapshot gave {seen} for Ann's items; a transaction's function was shown {shown}, and it ended"
+    f" as {ended}",
 )

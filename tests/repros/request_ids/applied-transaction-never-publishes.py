@@ -55,5 +55,6 @@ with ByHand(shards=2) as cluster:
 silent = [reply for goal, reply in confirmed.items() if goal not in heard]
 verdict(
     not silent,
-    f"in {crashes} rounds {len(silent)} of {len(confirmed)} confirmed transactions were never heard: {silent[:3]}",
+    f"in {crashes} rounds {len(silent)} of {len(confirmed)} confirmed transactions were never heard:"
+    f" {silent[:3]}",
 )

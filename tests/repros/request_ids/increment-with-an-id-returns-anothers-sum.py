@@ -62,5 +62,6 @@ with ByHand(shards=2) as cluster:
     twice = [ticket for ticket, count in tickets.items() if count > 1]
 verdict(
     not twice,
-    f"{len(twice)} of {len(tickets)} numbers were given to several callers in {crashes} rounds, such as {twice[:2]}",
+    f"{len(twice)} of {len(tickets)} numbers were given to several callers in {crashes} rounds, such as"
+    f" {twice[:2]}",
 )

@@ -63,5 +63,6 @@ with ByHand(shards=2) as cluster:
     gone = {job for _, job in pushed} - set(received) - {job for jobs in left for job in jobs}
 verdict(
     not gone,
-    f"{len(gone)} of {len(pushed)} confirmed jobs reached nobody in {crashes} rounds; REPEATED answered {dict(repeats)}",
+    f"{len(gone)} of {len(pushed)} confirmed jobs reached nobody in {crashes} rounds; REPEATED answered"
+    f" {dict(repeats)}",
 )

@@ -48,5 +48,6 @@ with ByHand(shards=1, apart=True) as cluster, tessera.PolledClient(cluster.dir /
 assert unknown or CONTROL
 verdict(
     not late,
-    f"{len(late)} of {unknown} unknown additions landed after two reads; before and after adding 1: {late[:3]}",
+    f"{len(late)} of {unknown} unknown additions landed after two reads; before and after adding 1:"
+    f" {late[:3]}",
 )

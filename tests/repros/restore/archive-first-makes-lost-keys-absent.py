@@ -43,6 +43,8 @@ with Archived(shards=2) as cluster:
     unreadable = sum(isinstance(store("LRANGE", board, 0, -1), Refused) for board in boards)
 verdict(
     not (absent or wrong or unreadable),
-    f"of {len(lost)} lost purses of 1000, {absent} answered 'absent' before the backup's restore, and after it"
-    f" {len(wrong)} hold {set(wrong) or 'a wrong sum'}; {unreadable} of {len(boards)} large lists still answer 'lost'",
+    f"of {len(lost)} lost purses of 1000, {absent} answered 'absent' before the backup's restore, and"
+    " after it"
+    f" {len(wrong)} hold {set(wrong) or 'a wrong sum'}; {unreadable} of {len(boards)} large lists still"
+    " answer 'lost'",
 )

@@ -56,7 +56,8 @@ with Archived(shards=2) as cluster:
     is_open = b"nothing awaits" not in cluster.run("restore", "--finish", "--without-archive").stderr
 verdict(
     CONTROL and codes == [0] and not is_open,
-    f"the backup succeeded with {0 if CONTROL else len(unreadable)} unreadable lists, --check exited with {checked},"
+    f"the backup succeeded with {0 if CONTROL else len(unreadable)} unreadable lists, --check exited with"
+    f" {checked},"
     f" the restores exited with {codes}, and the loss is {'still open' if is_open else 'over'}"
     f"{done.stderr.decode()[-170:].strip() and ': ' + done.stderr.decode()[-170:].strip()}",
 )

@@ -52,6 +52,7 @@ with Archived(shards=2) as cluster:
     lost = sum(reply != b"x" * 1000 for reply in Resp(cluster.gateway()).all(("GET", key) for key in items))
 verdict(
     tries[-1].returncode == 0 and not lost,
-    f"the restores exited with {[done.returncode for done in tries]}, and {lost} of {len(items)} synced keys are"
+    f"the restores exited with {[done.returncode for done in tries]}, and {lost} of {len(items)} synced"
+    " keys are"
     f" still lost: {(tries[-1].stdout + tries[-1].stderr).decode().splitlines()[-1]}",
 )

@@ -41,5 +41,6 @@ with Archived(servers=5, shards=1) as cluster:
 gone = set(confirmed) - set(found)
 verdict(
     not gone,
-    f"{len(confirmed)} of 20 pushes were confirmed after the loss was known, and {len(gone)} of them are gone",
+    f"{len(confirmed)} of 20 pushes were confirmed after the loss was known, and {len(gone)} of them are"
+    " gone",
 )

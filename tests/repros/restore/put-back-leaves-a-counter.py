@@ -28,6 +28,7 @@ with Archived(shards=2) as cluster:
     gems = client.get_counter("gems:ann")
 verdict(
     gems == 5 or (done.returncode != 0 and not CONTROL),
-    f"the restore exited with {done.returncode}, said {done.stdout.decode().splitlines()[:1]}, and the counter, which"
+    f"the restore exited with {done.returncode}, said {done.stdout.decode().splitlines()[:1]}, and the"
+    " counter, which"
     f" was 5, is {gems}",
 )

@@ -45,6 +45,7 @@ with Cluster(servers=6, memory="512MiB", shards=2) as cluster:
     ]
 verdict(
     again.returncode == 0 and not lost,
-    f"the repeat exited with {again.returncode}; the first try had written {len(written)} lists, and {len(lost)} are"
+    f"the repeat exited with {again.returncode}; the first try had written {len(written)} lists, and"
+    f" {len(lost)} are"
     f" not as the backup has them{': ' + str(lost[0])[:80] if lost else ''}",
 )

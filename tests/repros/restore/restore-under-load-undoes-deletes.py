@@ -9,7 +9,6 @@ come back. In the control the first run is not interrupted.
 """
 
 import signal
-import time
 
 from lib.harness import CONTROL, Cluster, Resp, isolate, until, verdict
 

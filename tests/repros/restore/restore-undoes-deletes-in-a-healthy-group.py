@@ -44,5 +44,6 @@ with Archived(servers=10, groups=2, shards=2) as cluster:
     )
 verdict(
     not back,
-    f"of {len(absent)} sold items that were absent, {dict(back)} are back; the loss was {listed.decode().splitlines()[1:2]}",
+    f"of {len(absent)} sold items that were absent, {dict(back)} are back; the loss was"
+    f" {listed.decode().splitlines()[1:2]}",
 )

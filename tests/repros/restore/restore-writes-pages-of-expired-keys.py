@@ -44,7 +44,9 @@ with Cluster(servers=6, memory="128MiB", shards=1) as cluster:
     put = store("SET", "profile:bo", "new")
 verdict(
     done.returncode == 0 and grown < usable * 0.05 and put == "OK",
-    f"the restore exited with {done.returncode} ({(done.stdout + done.stderr).decode().splitlines()[-1][:110]});"
-    f" 25 s later the cluster holds {grown // MIB} MiB more, of {usable // MIB} usable, a scan lists {listed} of"
+    f"the restore exited with {done.returncode}"
+    f" ({(done.stdout + done.stderr).decode().splitlines()[-1][:110]});"
+    f" 25 s later the cluster holds {grown // MIB} MiB more, of {usable // MIB} usable, a scan lists"
+    f" {listed} of"
     f" the {len(logs)} expired keys, and a put answers {put[:40]}",
 )

@@ -59,6 +59,7 @@ with Apart(shards=2, apart=True) as cluster:
     items = Resp(cluster.gateway())("LRANGE", KEY, 0, -1)
 verdict(
     not isinstance(items, Refused) and items[-1:] == [b"sword"],
-    f"the push answered {pushed} and its sync exited with {synced}; after the power cut and the restore the list answers"
+    f"the push answered {pushed} and its sync exited with {synced}; after the power cut and the restore"
+    " the list answers"
     f" {items if isinstance(items, Refused) else (len(items), items[-1:])}",
 )

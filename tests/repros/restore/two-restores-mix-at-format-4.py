@@ -59,5 +59,6 @@ with Archived(shards=2, memory="512MiB") as cluster:
     sizes = Counter(store.all((("STRLEN", key) for key in store("KEYS", "*")), 1000))
 verdict(
     sizes == {120: KEYS},
-    f"the restores exited with {first.returncode} and 0; {sizes[120]} keys are Tuesday's, and {sizes[100]} Monday's",
+    f"the restores exited with {first.returncode} and 0; {sizes[120]} keys are Tuesday's, and"
+    f" {sizes[100]} Monday's",
 )
