@@ -30,6 +30,8 @@ class ClientSocket {
                CloseWatch::Own& close_watch);
 
   Transfer receive(MutableBytes into) { return stream_->receive(into); }
+  // Whether the last read may have left input although it had room.
+  bool was_cut_short() const { return tls_ != nullptr && tls_->was_cut_short(); }
   // If `withheld`, the last byte counts as sent, but leaves only with the next send() or release().
   Transfer send(Output& out, bool withheld);
   // If the socket is full, call it again when that is writable.

@@ -64,6 +64,12 @@ const Command* command_in(const Envelope& envelope) {
   return envelope.words.empty() ? nullptr : find_command(envelope.words[0]);
 }
 
+// Only such a one may be asked about its arguments.
+const Command* valid_command_in(const Envelope& envelope) {
+  const Command* command = command_in(envelope);
+  return command != nullptr && command->takes(envelope.words.size()) ? command : nullptr;
+}
+
 }  // namespace
 
 Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
@@ -102,7 +108,7 @@ Guarded::View Connection::view() {
       .quitting = session_.quitting,
       .has_ended_sending = ended_at_.has_value(),
       .in_multi = session_.multi.open,
-      .never_resends = session_.never_resends};
+      .is_exempt = session_.never_resends || !session_.authenticated};
 }
 
 // A hold may be made early, because it applies only to commands that come kPatience after its own.
@@ -176,7 +182,7 @@ void Connection::on_readable() {
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
     client_waits_ = true;
   }
-  socket_drained_ = received.bytes < room.size();
+  socket_drained_ = received.bytes < room.size() && !socket_->was_cut_short();
   if (!socket_drained_ && session_.authenticated) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
   if (received.error != StreamError::kNone) on_end_of_input();
   wake_.soon();
@@ -398,7 +404,7 @@ bool Connection::take(const Parser::Step& step) {
 bool Connection::shed(const Parser::Step& step) {
   if (step.kind == Parser::Kind::kNothing || step.kind == Parser::Kind::kMalformed) return take(step);
   const Envelope envelope = envelope_of(step);
-  const Sending sending = guard_.sending_of(command_in(envelope), envelope);
+  const Sending sending = guard_.sending_of(valid_command_in(envelope), envelope);
   if (!guard_.may_shed(sending, !envelope.words.empty())) return false;
   if (sending.is_django_increment && answered())
     return refuse(kShed.substr(1, kShed.find('\r') - 1), envelope);
@@ -533,17 +539,17 @@ Task<> Connection::run_job(Task<> job) {
 }
 
 void Connection::note_refused(Bytes error, const Envelope& envelope) {
-  if (const Command* command = command_in(envelope)) {
-    const Args args = envelope.words.from(1);
-    if (command->on_refused != nullptr) command->on_refused(args, session_);
-    if (session_.multi.open && error.starts_with("UNAVAILABLE")) guard_.note_queued(*command, args);
-  }
+  if (const Command* command = command_in(envelope); command != nullptr && command->on_refused != nullptr)
+    command->on_refused(envelope.words.from(1), session_);
+  const Command* valid = valid_command_in(envelope);
+  if (valid != nullptr && session_.multi.open && error.starts_with("UNAVAILABLE"))
+    guard_.note_queued(*valid, envelope.words.from(1));
   session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
 }
 
 bool Connection::refuse(Bytes error, const Envelope& envelope) {
   if (!answered()) return false;
-  const Sending sending = guard_.sending_of(command_in(envelope), envelope);
+  const Sending sending = guard_.sending_of(valid_command_in(envelope), envelope);
   if (error.starts_with("UNAVAILABLE")) guard_.note_unavailable(sending, !envelope.words.empty());
   note_refused(error, envelope);
   guard_.reply_with_error(sending, error, lone_reply_);

@@ -16,6 +16,8 @@ class TlsStream : public Stream {
   // Whether the input has ended, which a close_notify tells while the connection stays open. It reads ahead
   // for that, but sees no end that lies behind more than 32 KiB.
   virtual bool has_ended() = 0;
+  // Whether the last read has left input in the kernel although it had room, to give the thread back.
+  virtual bool was_cut_short() const = 0;
   // Those that receive() will give, and that the kernel no longer has.
   virtual size_t pending_bytes() const = 0;
   // What the kernel has been given during the handshake, and since.

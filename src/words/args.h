@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/check.h"
 
 namespace tessera {
 
@@ -22,7 +23,10 @@ class Args {
 
   size_t size() const { return slices_.size(); }
   bool empty() const { return slices_.empty(); }
-  Bytes operator[](size_t index) const { return {base_ + slices_[index].offset, slices_[index].size}; }
+  Bytes operator[](size_t index) const {
+    TESSERA_CHECK(index < size(), "the number of a command's words is checked before they are read");
+    return {base_ + slices_[index].offset, slices_[index].size};
+  }
   bool contains(Bytes word) const {
     for (size_t i = 0; i < size(); ++i) {
       if ((*this)[i] == word) return true;
@@ -35,6 +39,8 @@ class Args {
     return bytes;
   }
   Args from(size_t first, size_t count = std::dynamic_extent) const {
+    TESSERA_CHECK(first <= size() && (count == std::dynamic_extent || count <= size() - first),
+                  "the number of a command's words is checked before they are read");
     return {base_, slices_.subspan(first, count)};
   }
 

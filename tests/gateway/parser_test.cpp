@@ -29,6 +29,20 @@ TEST(Parser, UnquotesInlineCommands) {
               ElementsAre(Words{"set", "a A\n\"q", "it's \\n", ""}));
 }
 
+TEST(Parser, HoldsAnInlineCommandToTheSameLimits) {
+  for (const std::string& large :
+       {std::string(21, 'x'), std::string("a b c d e f"), "a" + std::string(70, ' ')})
+    EXPECT_THAT(parse(large + "\r\nPING\r\n"), ElementsAre(ElementsAre(HasSubstr("!ERR")), Words{"PING"}));
+}
+
+TEST(Parser, CountsAnInlineCommandsWordsUntilItsEnd) {
+  Parser parser;
+  parser.parse("ECHO some-words\n", {.word_bytes = 20, .command_bytes = 70, .words = 5});
+  EXPECT_GE(parser.held_bytes(), 14U);
+  parser.next();
+  EXPECT_EQ(parser.held_bytes(), 0U);
+}
+
 TEST(Parser, SkipsACommandPastALimitAndStaysInStep) {
   const std::string lookalike = encode({"FLUSHALL"}) + "pad";
   const std::string word(20, 'x');

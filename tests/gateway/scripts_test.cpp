@@ -26,6 +26,17 @@ TEST_F(Scripts, ValuesConvertAsInRedis) {
   EXPECT_EQ(eval("return redis.status_reply('a\\r\\n+b')"), "+a  +b\r\n");
 }
 
+TEST_F(Scripts, ScoresAreDoublesInResp3) {
+  EXPECT_EQ(eval("redis.setresp(3); redis.call('zadd', 'a', -3, 'x', 0, 'y', 2.5, 'z', 'inf', 'w') "
+                 "local all = {} "
+                 "for i, pair in ipairs(redis.call('zrange', 'a', 0, -1, 'withscores')) do "
+                 "  all[i] = pair[1] .. pair[2].double "
+                 "end "
+                 "return all"),
+            encode({"x-3", "y0", "z2.5", "winf"}));
+  EXPECT_EQ(eval("redis.setresp(3); return redis.call('zscore', 'a', 'z')"), bulk("2.5"));
+}
+
 TEST_F(Scripts, NumbersPrintAsInLua51) {
   EXPECT_EQ(eval("return 'k:' .. 10/2 .. ':' .. 2^3 .. ':' .. 0.5"), bulk("k:5:8:0.5"));
   EXPECT_EQ(eval("return {tostring(4/2), table.concat({1.0, 2.5}, ' '), string.format('%s %d%% %.1f', 1.0, "

@@ -33,6 +33,17 @@ class WithUsers : public testing::Test {
   RawClient shop = as("shop");
 };
 
+TEST_F(WithUsers, NoCommandIsAskedAboutWordsThatItLacks) {
+  RawClient stranger = gateway.connect();
+  for (const Command* command : all_commands()) {
+    std::vector<std::string> words{std::string(command->name)};
+    for (; !command->takes(words.size()); words.emplace_back("1")) {
+      EXPECT_THAT(stranger.call(words), is_error("")) << command->name;
+      EXPECT_THAT(analyst.call(words), is_error("")) << command->name;
+    }
+  }
+}
+
 TEST_F(WithUsers, AReadOnlyUserChangesNothing) {
   for (const char* line : {"SET gold 3", "DEL gold", "GETEX gold EX 1", "FLUSHALL", "FLUSHDB", "WATCH new",
                            "ONCE id GET gold", "SCRIPT FLUSH", "EVAL \"redis.call('del', KEYS[1])\" 1 gold"})

@@ -221,6 +221,31 @@ TEST_F(EventLoop, AnAcceptMayRefuseAndDestroyItsListener) {
   EXPECT_EQ(listener, nullptr);
 }
 
+TEST_F(EventLoop, AConnectionThatWaitedAtAPassedListenerGetsItsOptions) {
+  Descriptor listening(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Descriptor client(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* const name = reinterpret_cast<sockaddr*>(&bound);
+  socklen_t length = sizeof bound;
+  ASSERT_EQ(::bind(listening.get(), name, length), 0);
+  ASSERT_EQ(::listen(listening.get(), 1), 0);
+  ASSERT_EQ(::getsockname(listening.get(), name, &length), 0);
+  ASSERT_EQ(::connect(client.get(), name, length), 0);
+
+  Descriptor accepted;
+  listener = loop.listen_for_sockets(
+      "127.0.0.1:" + std::to_string(ntohs(bound.sin_port)),
+      [&](Descriptor socket) { accepted = std::move(socket); }, std::move(listening));
+  while (!accepted.is_open()) loop.turn();
+  for (const auto& [level, option] :
+       {std::pair<int, int>{IPPROTO_TCP, TCP_NODELAY}, {SOL_SOCKET, SO_KEEPALIVE}}) {
+    int value = 0;
+    length = sizeof value;
+    ::getsockopt(accepted.get(), level, option, &value, &length);
+    EXPECT_EQ(value, 1) << option;
+  }
+}
+
 TEST_F(EventLoop, BothEndsSendAtOnceKeepAliveAndCloseOnExec) {
   connected_pair();
   int sockets = 0;

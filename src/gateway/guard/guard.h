@@ -48,7 +48,7 @@ class Guarded {
     bool quitting = false;
     bool has_ended_sending = false;
     bool in_multi = false;
-    bool never_resends = false;
+    bool is_exempt = false;  // It never resends, or has not logged in.
 
     bool input_is_whole() const { return client_waits || end_of_input; }
   };

@@ -5,14 +5,14 @@
 
 namespace tessera::gateway {
 
-// What has no fingerprint is no write to the guard, so this alone exempts ONCE and those who never resend.
+// What has no fingerprint is no write to the guard, so this alone exempts ONCE and exempt connections.
 Sending Guard::sending_of(const Command* command, const Envelope& envelope) {
   const Guarded::View seen = view();
   if (!seen.in_multi) transaction_ = {};
   Sending sending{.arrived_at = seen.last_arrival};
   sending.is_django_increment = command != nullptr && !envelope.id && !seen.in_multi &&
                                 is_django_increment(*command, envelope.words.from(1));
-  if (envelope.id || seen.never_resends) return sending;
+  if (envelope.id || seen.is_exempt) return sending;
   sending.fingerprint.writes = envelope.words.empty();  // It may have been anything.
   if (command == nullptr) return sending;
   if (command->name == "exec") sending.fingerprint = transaction_;
@@ -20,7 +20,7 @@ Sending Guard::sending_of(const Command* command, const Envelope& envelope) {
   return sending;
 }
 
-bool Guard::refuses_the_rest() const { return (refusing_ || presence_.timed_out()) && !view().never_resends; }
+bool Guard::refuses_the_rest() const { return (refusing_ || presence_.timed_out()) && !view().is_exempt; }
 
 Guard::Verdict Guard::judge(const Sending& sending, bool pipelined) {
   const Fingerprint& write = sending.fingerprint;

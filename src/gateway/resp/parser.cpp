@@ -42,6 +42,9 @@ Header read_bulk_header(Bytes input) {
 }
 
 constexpr const char* kBadBulk = "ERR Protocol error: invalid bulk length";
+constexpr const char* kTooManyWords = "ERR the command has too many arguments";
+constexpr const char* kLongWord = "ERR string exceeds maximum allowed size";
+constexpr const char* kLongCommand = "ERR the command exceeds maximum allowed size";
 
 bool is_blank(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
 
@@ -108,8 +111,7 @@ void Parser::trim() {
 }
 
 Parser::Step Parser::parse_start(Bytes input, const Limits& limits) {
-  unquoted_.reset();
-  if (input[0] != '*') return parse_inline(input);
+  if (input[0] != '*') return parse_inline(input, limits);
   const Header header = read_header(input);
   if (header.bad || header.number > kMaxArrayWords) {
     return malformed("ERR Protocol error: invalid multibulk length");
@@ -119,7 +121,7 @@ Parser::Step Parser::parse_start(Bytes input, const Limits& limits) {
   position_ = header.bytes;
   words_left_ = header.number;
   slices_.clear();
-  if (words_left_ > limits.words) return refuse("ERR the command has too many arguments");
+  if (words_left_ > limits.words) return refuse(kTooManyWords);
   return parse_words(input, limits);
 }
 
@@ -131,8 +133,8 @@ Parser::Step Parser::parse_words(Bytes input, const Limits& limits) {
     const size_t start = position_ + header.bytes;
     const size_t size = header.number;
     const size_t end = start + size + kLineEnd.size();
-    if (size > limits.word_bytes) return refuse("ERR string exceeds maximum allowed size");
-    if (end > limits.command_bytes) return refuse("ERR the command exceeds maximum allowed size");
+    if (size > limits.word_bytes) return refuse(kLongWord);
+    if (end > limits.command_bytes) return refuse(kLongCommand);
     if (end > input.size()) return {};
     if (input.substr(start + size, kLineEnd.size()) != kLineEnd) return malformed(kBadBulk);
     slices_.push_back({static_cast<uint32_t>(start), static_cast<uint32_t>(size)});
@@ -141,13 +143,14 @@ Parser::Step Parser::parse_words(Bytes input, const Limits& limits) {
   return {Kind::kCommand, position_};
 }
 
-Parser::Step Parser::parse_inline(Bytes input) {
+Parser::Step Parser::parse_inline(Bytes input, const Limits& limits) {
   const size_t end = input.substr(0, kMaxInlineBytes).find('\n', position_);
   if (end == Bytes::npos) {
     if (input.size() >= kMaxInlineBytes) return malformed("ERR Protocol error: too big inline request");
     position_ = input.size();
     return {};
   }
+  if (end >= limits.command_bytes) return {Kind::kRefused, end + 1, kLongCommand};
   OwnedArgs& words = unquoted_.emplace();
   for (Bytes line = input.substr(0, end); !line.empty();) {
     if (is_blank(line[0])) {
@@ -156,6 +159,8 @@ Parser::Step Parser::parse_inline(Bytes input) {
     }
     const std::optional<std::string> word = take_word(line);
     if (!word) return malformed("ERR Protocol error: unbalanced quotes in request");
+    if (word->size() > limits.word_bytes) return {Kind::kRefused, end + 1, kLongWord};
+    if (words.view().size() == limits.words) return {Kind::kRefused, end + 1, kTooManyWords};
     words.add(*word);
   }
   return {words.view().empty() ? Kind::kNothing : Kind::kCommand, end + 1};

@@ -37,18 +37,23 @@ class Parser {
   Step parse(Bytes input, const Limits& limits);
   // Of a kCommand, the name first.
   Args args(Bytes input) const;
-  void next() { step_ = {}; }
+  void next() {
+    step_ = {};
+    unquoted_.reset();
+  }
 
   // Makes the next step a refusal, if an array is partly read. Returns whether one is.
   bool abandon(const char* error);
   bool in_mid_command() const { return words_left_ > 0 || skipping_; }
-  size_t held_bytes() const { return slices_.capacity() * sizeof(WordSlice); }
+  size_t held_bytes() const {
+    return slices_.capacity() * sizeof(WordSlice) + (unquoted_ ? unquoted_->bytes() : 0);
+  }
   void trim();
 
  private:
   Step parse_start(Bytes input, const Limits& limits);
   Step parse_words(Bytes input, const Limits& limits);
-  Step parse_inline(Bytes input);
+  Step parse_inline(Bytes input, const Limits& limits);
   Step skip(Bytes input);
   Step refuse(const char* error);
 

@@ -153,8 +153,13 @@ void push_reply(lua_State* state, Bytes& encoded) {
     wrap(state, type == '+' ? "ok" : "err");
   } else if (type == ':') {
     lua_pushinteger(state, number);
+  } else if (type == ',') {
+    lua_pushnumber(state, std::strtod(std::string(line).c_str(), nullptr));
+    wrap(state, "double");
   } else if (type == '_') {
     lua_pushnil(state);
+  } else if (Bytes("$*%~").find(type) == Bytes::npos) {
+    Sandbox::of(state).stop("a command's reply has a type that scripts lack");
   } else if (number < 0) {
     lua_pushboolean(state, 0);
   } else if (type == '$') {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """One TLS connection that has not logged in holds up no other connection's writes.
 
 It sends nothing but valid KeyUpdate messages, which OpenSSL takes within one SSL_read for as long as more

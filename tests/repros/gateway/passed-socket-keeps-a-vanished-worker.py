@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A gateway drops a client whose machine has gone after a minute, also if its socket came from systemd.
 
 A worker waits in BLPOP, and its machine loses power, which a firewall rule stands for. 75 s later a job is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A script that has called redis.setresp(3) gets a sorted set's scores, as on Redis, and the gateway lives.
 
 The gateway's reader of replies does not know RESP3's double, and takes the score for the length of a set. The

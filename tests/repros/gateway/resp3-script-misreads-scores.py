@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A script that has chosen RESP3 gets each score as {double = score}, as on Redis.
 
 It gets false, as for an absent member, if the score is a negative whole number, and an empty set if it is 0

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Connections that have not logged in take no more than --buffer-memory and 64 KiB each.
 
 2,000 connections each send one inline command of 32,000 one-letter words to a gateway with a password. It is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A ZADD with no arguments gets an error, before or after AUTH, and the gateway goes on.
 
 The guard looks for ZADD's option INCR even in a command that has been refused for its number of arguments.
