@@ -11,8 +11,8 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from . import _abi
-from ._requests import may_change
-from ._results import Error, OutcomeUnknown, Status
+from ._requests import end_of, may_change
+from ._results import Error, Status, error_of
 
 T = TypeVar("T")
 
@@ -25,11 +25,6 @@ _LONGEST_WAIT_WITH_ID_S = 60
 RETRY_US = 5_000
 _NEVER_STARTED = b"the deadline passed before the client could start the request"
 _TOO_OLD = b"a request with an id could not start within a minute"
-
-
-def error_of(status: int, message: bytes) -> Error:
-    kind = OutcomeUnknown if status == Status.UNKNOWN else Error
-    return kind(Status(status), message.decode(errors="replace"))
 
 
 def _close(handle: ctypes.c_void_p, pid: int) -> None:
@@ -151,11 +146,11 @@ class Connection:
                     self._end_interrupted_write(result)
                     continue
                 self._writes.pop(result.tag, None)
-                if result.status <= Status.CONFLICT:
-                    answers[index] = decode(result)
-                else:
-                    failures.append(error_of(result.status, result.message))
+                if isinstance(end := end_of(requests[index], result, decode), Error):
+                    failures.append(end)
                     self._owe(requests[index], result.status, carried.get(result.tag, 0))
+                else:
+                    answers[index] = end
             if len(answers) > answered:
                 progress_at = time.monotonic()
         return answers, failures

@@ -15,10 +15,10 @@ from typing import Any, Generic, TypeVar
 
 from . import _abi, _functions
 from ._backlog import BEHIND_A_CANCELLED_WRITE, Backlog
-from ._connection import BATCH_RESULTS, RETRY_US, SLICE_US, Connection, error_of
+from ._connection import BATCH_RESULTS, RETRY_US, SLICE_US, Connection
 from ._operations import Call
-from ._requests import may_change
-from ._results import Error, OutcomeUnknown, Status, is_foreign
+from ._requests import end_of, may_change
+from ._results import Error, OutcomeUnknown, Status, error_of_call, is_foreign
 from ._worker import Worker
 
 T = TypeVar("T")
@@ -62,7 +62,7 @@ class Pending(Generic[T]):
     def _conclude(self, connection: Connection) -> tuple[T] | BaseException:
         ends = [self._ends[index] for index in range(len(self._ends))]
         if failures := [end for end in ends if isinstance(end, Error)]:
-            return max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
+            return error_of_call(failures, len(ends) - len(failures) if self._call.writes() else 0)
         if (callback := self._call.callback) and callback.raised and not ends[0]:
             return callback.raised
         try:
@@ -247,11 +247,8 @@ class Pump:
     def _take_results(self) -> None:
         for result in self._connection.results[: self._unread]:
             if flight := self._flights.get(result.tag):
-                failed = result.status > Status.CONFLICT
-                self._settle(
-                    flight,
-                    error_of(result.status, result.message) if failed else flight[0]._call.decode(result),
-                )
+                call = flight[0]._call
+                self._settle(flight, end_of(call.requests[flight[1]], result, call.decode))
                 self._forget(result.tag)
         self._unread = 0
 

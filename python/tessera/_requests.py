@@ -3,12 +3,26 @@
 import ctypes
 import math
 import time
-from typing import Any, TypedDict, Unpack
+from collections.abc import Callable
+from typing import Any, TypedDict, TypeVar, Unpack
 
 from . import _abi, _collections
 from ._collections import Word
-from ._results import Commit, Entry, Error, Item, Lease, Status, StepResult, Version, Write
+from ._results import (
+    Commit,
+    Entry,
+    Error,
+    Item,
+    Lease,
+    Status,
+    StepResult,
+    Version,
+    Write,
+    error_of,
+    is_answer,
+)
 
+T = TypeVar("T")
 Data = bytes | bytearray | memoryview | str
 
 NO_VERSION = Version(0, 0)
@@ -200,6 +214,14 @@ def transaction(steps: list[_abi.Request], request_id: Data | None) -> _abi.Requ
     if steps:
         raw.keys = [step.keys[0] for step in steps]
     return raw
+
+
+def end_of(raw: _abi.Request, result: _abi.Result, decode: Callable[[_abi.Result], T]) -> T | Error:
+    """Every result of every client passes here, so a decoder sees only answers."""
+    # A get that meets a collection tells its type and its expiry.
+    if raw.takes_any_type and result.status == Status.INVALID and result.counter != _abi.STRING:
+        result.status = Status.OK
+    return decode(result) if is_answer(result.status) else error_of(result.status, result.message)
 
 
 def _expiry(expires_at_ms: int) -> float | None:

@@ -1,6 +1,7 @@
 """What calls return and raise."""
 
 import traceback
+from collections.abc import Sequence
 from enum import Enum, IntEnum
 from typing import Any, NamedTuple
 
@@ -38,6 +39,16 @@ class OutcomeUnknown(Error):
     """The write may have been applied, or may still be. Repeat it only with a request id or if_version."""
 
 
+def error_of(status: int, message: bytes) -> Error:
+    kind = OutcomeUnknown if status == Status.UNKNOWN else Error
+    return kind(Status(status), message.decode(errors="replace"))
+
+
+def is_answer(status: int) -> bool:
+    """Whether a call returns. Only these statuses may become None or a false result."""
+    return status in (Status.OK, Status.ABSENT, Status.CONFLICT)
+
+
 def is_foreign(error: Error) -> bool:
     """Whether a caught Error has come through other code than this package's, such as a signal handler."""
     frames = traceback.walk_tb(error.__traceback__)
@@ -51,11 +62,12 @@ def for_writer(error: Error) -> Error:
     return OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {error}")
 
 
-def after_deleting(count: int, error: Error) -> Error:
-    """What a delete by prefix raises when a page fails. Its earlier pages have been applied."""
-    if count == 0 or isinstance(error, OutcomeUnknown):
+def error_of_call(failures: Sequence[Error], changed_keys: int) -> Error:
+    """What a call of several requests raises. It is a plain Error only if none of them can have been applied."""
+    error = max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
+    if changed_keys == 0 or isinstance(error, OutcomeUnknown):
         return error
-    return OutcomeUnknown(Status.UNKNOWN, f"it has deleted {count} keys, and then failed as {error}")
+    return OutcomeUnknown(Status.UNKNOWN, f"it has changed {changed_keys} keys, and then failed as {error}")
 
 
 class Version(NamedTuple):
@@ -95,7 +107,10 @@ class StepResult(NamedTuple):
     """How one step of a transaction ended."""
 
     status: Status
-    """OK, ABSENT if the step found no value, or CONFLICT if its condition stopped the transaction."""
+    """OK, ABSENT if the step found no value, or CONFLICT if its condition stopped the transaction.
+
+    It is INVALID if the step only read, and the key holds another type.
+    """
     item: Item | None
     """What the step read or wrote. The value is empty unless it was a plain get."""
     counter: int

@@ -15,7 +15,7 @@ from typing import TypeVar
 from . import _abi, _requests
 from ._connection import Connection
 from ._order import Numbered, Order
-from ._results import Error, Status
+from ._results import Error, Status, error_of_call
 
 T = TypeVar("T")
 
@@ -88,7 +88,10 @@ class Session:
             self._settle([key for request in requests for key in request.keys], deadline)
         left: Numbered = dict(enumerate(requests))
         while True:
-            answered, failed, left = self._use(run, depth, number, deadline)
+            try:
+                answered, failed, left = self._use(run, depth, number, deadline)
+            except Error as error:
+                raise error_of_call([error, *failures], len(answers) if writes else 0)
             answers |= answered
             failures += failed
             if not left:
@@ -98,7 +101,7 @@ class Session:
                 deadline = time.monotonic() + (timeout or self.timeout)
         if not failures:
             return [answers[index] for index in range(len(requests))]
-        raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
+        raise error_of_call(failures, len(answers) if writes else 0)
 
     def order(self) -> Order:
         """For the caller's next write. One from inside another call has no order with the rest."""

@@ -1,4 +1,4 @@
-"""These tests need `tessera` on PATH, and libtessera.so.0 where the loader finds it."""
+"""These tests need `tessera` and `tessera-statuses` on PATH, and libtessera.so.0 where the loader finds it."""
 
 import contextlib
 import subprocess

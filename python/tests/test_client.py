@@ -588,7 +588,7 @@ def test_a_delete_by_prefix_that_stops_midway_is_unknown(
         return 3, 1
 
     monkeypatch.setattr(Client, "delete_prefix_page", page)
-    with Client(config) as client, pytest.raises(OutcomeUnknown, match="deleted 3 keys"):
+    with Client(config) as client, pytest.raises(OutcomeUnknown, match="changed 3 keys"):
         client.delete_prefix("match:")
 
 

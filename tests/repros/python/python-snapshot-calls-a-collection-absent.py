@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Python's `snapshot` never gives None, which means absent, for a key that holds a collection.
 
 It may raise, as `get` does. A blocking `transact` must not show its function such a key as absent either.
