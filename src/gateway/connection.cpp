@@ -542,8 +542,10 @@ void Connection::note_refused(Bytes error, const Envelope& envelope) {
   if (const Command* command = command_in(envelope); command != nullptr && command->on_refused != nullptr)
     command->on_refused(envelope.words.from(1), session_);
   const Command* valid = valid_command_in(envelope);
-  if (valid != nullptr && session_.multi.open && error.starts_with("UNAVAILABLE"))
-    guard_.note_queued(*valid, envelope.words.from(1));
+  if (valid != nullptr && error.starts_with("UNAVAILABLE")) {
+    if (session_.multi.open) guard_.note_queued(*valid, envelope.words.from(1));
+    if (subscribes(*valid)) session_.subscriptions.cut_off();
+  }
   session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
 }
 

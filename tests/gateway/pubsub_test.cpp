@@ -38,6 +38,16 @@ TEST(Messages, ThatFailBehindTheirWritesMakeTheAnswerUnknown) {
   EXPECT_EQ(gateway.connect()("GET a"), bulk("1"));
 }
 
+TEST(Subscribers, AreCutOffIfTheyCannotSubscribe) {
+  const InProcess gateway;
+  EXPECT_EQ(gateway.connect()("SUBSCRIBE news cut:news"), "");
+  RawClient shed = gateway.connect();
+  shed.send("GET cut:a\r\nSUBSCRIBE news\r\n");
+  EXPECT_THAT(shed.reply(), is_error("UNAVAILABLE"));
+  EXPECT_THAT(shed.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(shed.reply(), "");
+}
+
 TEST(Messages, DoNotPassAWriteThatMayStillBeApplied) {
   const InProcess gateway{{.timeout_ms = 60'000}};
   RawClient redis = gateway.connect();

@@ -38,14 +38,17 @@ Duration RingPace::interval() {
   return interval;
 }
 
-bool Follower::serve(Seat& seat, ScanPage& page) {
+bool Follower::serve(Seat& seat, Harvest& harvest) {
   RingPosition& at = seat.position;
-  const auto has_kept = [&] { return at.life == first_.life && at.number >= first_.number; };
-  if (seat.is_in_doubt) return false;
-  if (!is_following_ && (!has_kept() || at.number > next())) start_at(at);
-  if (!has_kept()) return false;
-  for (; at.number < next(); ++at.number) kept_[at.number - first_.number].collect(seat.channel, page);
+  if (TESSERA_MUTANT(follower_starts_anywhere)) note_end(at);
+  if (seat.is_in_doubt || !reaches(at)) return false;
+  for (uint64_t bytes = 0; at.number < next() && harvest.room_for(bytes) > 0; ++at.number)
+    bytes += kept_[at.number - first_.number].collect(seat.channel, harvest);
   return true;
+}
+
+void Follower::note_end(RingPosition end) {
+  if (!is_following_ && !reaches(end)) start_at(end);
 }
 
 void Follower::sit(Seat& seat) {

@@ -46,14 +46,21 @@ class Follower {
 
   Bytes key() const { return key_; }
   // Collects the seat's messages from the entries that it keeps, and moves the seat behind those. Returns
-  // false if it lacks some. Otherwise the seat may now sit().
-  bool serve(Seat& seat, ScanPage& page);
+  // false if it lacks some. Otherwise the seat may now sit(), unless the harvest has messages.
+  bool serve(Seat& seat, Harvest& harvest);
+  // The ring's end has just been read there. Only such a place may begin what the follower keeps: from
+  // any other, it could fail unnoticed again and again while other rings end the listens.
+  void note_end(RingPosition end);
   void sit(Seat& seat);
   // Moves the seat past the entries that have had nothing for it.
   void leave(Seat& seat);
   bool has_heard_since(Time time) const { return heard_at_ + interval_ >= time; }
 
  private:
+  // Whether it has, or is about to read, all entries from there on.
+  bool reaches(RingPosition at) const {
+    return at.life == first_.life && at.number >= first_.number && (is_following_ || at.number <= next());
+  }
   uint64_t next() const { return first_.number + kept_.size(); }
   Duration interval();
   Task<> follow();

@@ -11,8 +11,6 @@ namespace {
 // It also keeps a result with entries from passing for that of a transaction. See step_report.h.
 constexpr Bytes kPositionMark = "p";
 constexpr size_t kMostCatchingUp = 2 * kRings;
-// One that does not wait stops short of the ring's end once it has read so much.
-constexpr uint64_t kMostBytesAtOnce = 4 * kMiB;
 
 }  // namespace
 
@@ -40,7 +38,12 @@ bool is_position_for(ChannelKind kind, Bytes position) {
 class Listeners::Listener {
  public:
   Listener(Listeners& all, std::unique_ptr<Submission> request, ChannelKind kind, bool at_once)
-      : all_(all), host_(all.host_), request_(std::move(request)), name_(request_->data), at_once_(at_once) {
+      : all_(all),
+        host_(all.host_),
+        request_(std::move(request)),
+        name_(request_->data),
+        at_once_(at_once),
+        harvest_(kind == ChannelKind::kPattern ? kRings : 1) {
     const ChannelName channel{kind, request_->key()};
     const char* position = request_->value().data() + kPositionMark.size();
     for (const uint32_t ring : rings_for(channel)) {
@@ -53,20 +56,21 @@ class Listeners::Listener {
   }
 
   Task<> run() {
-    for (bool is_first = true; request_; is_first = false) {
+    // A few large entries can fill a result, so no ring always comes first.
+    const size_t first = places_.size() > 1 ? host_.new_id() / 2 : 0;
+    while (request_) {
       TaskGroup reads(host_.env);
       bool is_seated = true;
-      for (Place& place : places_) {
-        if (!(at_once_ && is_first) && place.follower->serve(place.seat, *page_)) continue;
+      for (size_t i = 0; i < places_.size(); ++i) {
+        Place& place = places_[(first + i) % places_.size()];
+        if (!at_once_ && place.follower->serve(place.seat, harvest_)) continue;
         is_seated = false;
         reads.spawn(catch_up_in_turn(place));
       }
       co_await reads.join();
       if (!request_) break;
-      if (!page_->entries.empty()) co_return answer();
-      if (failure_.status != TESSERA_OK && (at_once_ || failure_.status != TESSERA_UNAVAILABLE))
-        co_return end(failure_);
-      if (at_once_) co_return answer();
+      if (!harvest_.empty()) co_return answer();
+      if (at_once_) co_return failure_.status == TESSERA_OK ? answer() : end(failure_);
       if (!is_seated) continue;
       for (Place& place : places_) place.follower->sit(place.seat);
       co_await woken_.wait();
@@ -93,8 +97,12 @@ class Listeners::Listener {
     } else {
       ++all_.catching_up_;
     }
-    if (const Cause cause = request_ ? co_await catch_up(place) : Cause{}; cause.status != TESSERA_OK)
-      failure_ = failure_.status == TESSERA_LOST ? failure_ : cause;
+    const Cause cause = request_ ? co_await catch_up(place) : Cause{};
+    if (cause.status == TESSERA_UNAVAILABLE) {
+      failure_ = cause;
+    } else if (cause.status != TESSERA_OK && request_) {
+      end(cause);  // The other rings' messages would hide it.
+    }
     if (all_.line_.empty()) {
       --all_.catching_up_;
     } else {
@@ -112,21 +120,22 @@ class Listeners::Listener {
       co_return cause;
     if ((head.life != at.life && !TESSERA_MUTANT(follower_ignores_life)) || head.next() < at.number)
       co_return kRingLost;
-    for (uint64_t bytes = 0; at.number < head.next() && request_ && bytes < kMostBytesAtOnce;) {
+    for (uint64_t bytes = 0; at.number < head.next() && request_ && harvest_.room_for(bytes) > 0;) {
       std::vector<Delivery> deliveries;
-      if (const Cause cause = co_await read_deliveries(host_, head, at.number, deliveries);
+      if (const Cause cause =
+              co_await read_deliveries(host_, head, at.number, deliveries, harvest_.room_for(bytes));
           cause.status != TESSERA_OK)
         co_return cause;
-      if (!request_) break;
       for (Delivery& delivery : deliveries) {
-        delivery.collect(place.seat.channel, *page_);
-        bytes += delivery.bytes();
+        if (!request_ || harvest_.room_for(bytes) == 0) break;
+        bytes += delivery.collect(place.seat.channel, harvest_);
         ++at.number;
       }
       if (!at_once_) break;
     }
     place.seat.is_in_doubt = false;
     place.has_reached_end = at.number == head.next();
+    if (place.has_reached_end) place.follower->note_end(at);
     co_return Cause{};
   }
 
@@ -149,14 +158,17 @@ class Listeners::Listener {
   }
 
   void answer() {
-    if (!page_->entries.empty()) all_.note_activity(host_.env.now());
-    request_->page = std::move(page_);
+    if (!harvest_.empty()) all_.note_activity(host_.env.now());
+    request_->page = std::move(harvest_.page);
     give_positions(*request_, positions());
     request_->result.repeated = at_once_ && std::ranges::all_of(places_, &Place::has_reached_end) ? 1 : 0;
     end({});
   }
 
-  void end(Cause cause) { host_.answer(std::move(request_), cause); }
+  void end(Cause cause) {
+    deadline_.cancel();
+    host_.answer(std::move(request_), cause);
+  }
 
   Listeners& all_;
   NoticeHost& host_;
@@ -164,8 +176,8 @@ class Listeners::Listener {
   const Buffer name_;                    // The seats point into it.
   const bool at_once_;
   boost::container::small_vector<Place, 1> places_;
-  std::unique_ptr<ScanPage> page_ = std::make_unique<ScanPage>();
-  Cause failure_;
+  Harvest harvest_;
+  Cause failure_;  // A passing one.
   Signal woken_{host_.env};
   Timer deadline_{host_.env, [this] { give_up(); }};
 };

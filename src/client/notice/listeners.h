@@ -19,6 +19,8 @@ class Listeners {
   explicit Listeners(NoticeHost& host) : host_(host), pace_(host) {}
 
   Task<> listen(std::unique_ptr<Submission> request, ChannelKind kind, bool at_once);
+  // A subscription has just found the ring's end there.
+  void note_end(uint32_t ring, RingPosition end) { follower_of(ring).note_end(end); }
   void note_activity(Time now) { pace_.note_activity(now); }
 
  private:

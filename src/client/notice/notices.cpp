@@ -89,8 +89,9 @@ Task<> Notices::subscribe(std::unique_ptr<Submission> request, ChannelKind kind)
 }
 
 Task<> Notices::find_end(uint32_t ring, Time deadline, RingPosition& end, Cause& failure) {
-  if (const Cause cause = co_await publisher_.find_end(ring, deadline, end); cause.status != TESSERA_OK)
-    failure = cause;
+  const Cause cause = co_await publisher_.find_end(ring, deadline, end);
+  if (cause.status == TESSERA_OK) co_return listeners_.note_end(ring, end);
+  failure = cause;
 }
 
 Task<> Notices::unsubscribe(std::unique_ptr<Submission> request, ChannelKind kind) {

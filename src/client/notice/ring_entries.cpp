@@ -54,13 +54,14 @@ Task<Cause> read_entries(NoticeHost& host, const OwnedRun& head, uint64_t from, 
 }
 
 Task<Cause> read_deliveries(NoticeHost& host, const OwnedRun& head, uint64_t from,
-                            std::vector<Delivery>& deliveries) {
+                            std::vector<Delivery>& deliveries, uint64_t most_bytes) {
   OwnedRun run;
   if (const Cause cause = co_await read_entries(host, head, from, run); cause.status != TESSERA_OK)
     co_return cause;
   std::vector<std::string> keys;
   size_t count = 0;
-  for (uint64_t bytes = 0; count < run.entries.size() && bytes < kBytesAtOnce; ++count) {
+  for (uint64_t bytes = 0; count < run.entries.size() && bytes < std::min(most_bytes, kBytesAtOnce);
+       ++count) {
     bytes += run.entries[count].body_bytes;
     if (!run.entries[count].is_inline()) keys.push_back(body_key(run.entries[count].id));
   }
@@ -88,21 +89,30 @@ Task<Cause> read_deliveries(NoticeHost& host, const OwnedRun& head, uint64_t fro
   co_return Cause{};
 }
 
-void Delivery::collect(ChannelName wanted, ScanPage& page) {
+void Harvest::add(const ChannelMessage& message) {
+  const Bytes name = message.channel.name;
+  page->entries.push_back({{name.data(), name.size()}, {message.payload.data(), message.payload.size()}, 0});
+}
+
+uint64_t Harvest::hold(const Buffer& owner, uint64_t bytes) {
+  const size_t messages = page->entries.size() - std::exchange(held_messages_, page->entries.size());
+  if (messages == 0) return 0;
+  page->records.push_back(owner);
+  const uint64_t held = bytes + (messages * sizeof(tessera_entry));
+  bytes_ += held;
+  return held;
+}
+
+uint64_t Delivery::collect(ChannelName wanted, Harvest& harvest) {
   constexpr size_t kFewMessages = 16;
-  const size_t before = page.entries.size();
-  const auto add = [&page](const ChannelMessage& message) {
-    const Bytes name = message.channel.name;
-    page.entries.push_back({{name.data(), name.size()}, {message.payload.data(), message.payload.size()}, 0});
-  };
   if (wanted.kind == ChannelKind::kPattern) {
     for (const ChannelMessage& message : messages_) {
       if (message.channel.kind == ChannelKind::kPlain && glob_matches(wanted.name, message.channel.name))
-        add(message);
+        harvest.add(message);
     }
   } else if (messages_.size() <= kFewMessages) {
     for (const ChannelMessage& message : messages_) {
-      if (message.channel == wanted) add(message);
+      if (message.channel == wanted) harvest.add(message);
     }
   } else {
     // With a listener for each message, a search by each would take quadratic time.
@@ -115,9 +125,9 @@ void Delivery::collect(ChannelName wanted, ScanPage& page) {
                           [&](uint32_t index) { return std::pair(channel_at(index), index); });
     }
     for (const uint32_t index : std::ranges::equal_range(by_channel_, wanted, {}, channel_at))
-      add(messages_[index]);
+      harvest.add(messages_[index]);
   }
-  if (page.entries.size() > before) page.records.push_back(owner_);
+  return harvest.hold(owner_, bytes_);
 }
 
 }  // namespace tessera

@@ -21,6 +21,29 @@ Cause take_run(const Glance& glance, OwnedRun& run);
 // Yields the entries from a number below `head.next()` on. There is at least one, unless it fails.
 Task<Cause> read_entries(NoticeHost& host, const OwnedRun& head, uint64_t from, OwnedRun& run);
 
+// One listen's result. It takes no further entry from a ring that has had its share, or once it is full.
+class Harvest {
+ public:
+  explicit Harvest(size_t rings) : share_(kMostBytes / rings) {}
+
+  uint64_t room_for(uint64_t taken_from_ring) const {
+    return bytes_ < kMostBytes && taken_from_ring < share_ ? share_ - taken_from_ring : 0;
+  }
+  void add(const ChannelMessage& message);
+  // The messages that were added last point into it. Returns what they and it count for.
+  uint64_t hold(const Buffer& owner, uint64_t bytes);
+  bool empty() const { return page->entries.empty(); }
+
+  std::unique_ptr<ScanPage> page = std::make_unique<ScanPage>();
+
+ private:
+  static constexpr uint64_t kMostBytes = 4 * kMiB;
+
+  const uint64_t share_;
+  uint64_t bytes_ = 0;
+  size_t held_messages_ = 0;
+};
+
 // An entry with its messages.
 class Delivery {
  public:
@@ -29,8 +52,9 @@ class Delivery {
 
   uint32_t bytes() const { return bytes_; }
   std::span<const ChannelMessage> messages() const { return messages_; }
-  // Adds, in their order, the messages that a subscriber of that channel or pattern gets.
-  void collect(ChannelName wanted, ScanPage& page);
+  // Adds, in their order, the messages that a subscriber of that channel or pattern gets. Returns the bytes
+  // that they count for.
+  uint64_t collect(ChannelName wanted, Harvest& harvest);
 
  private:
   Buffer owner_;
@@ -39,8 +63,8 @@ class Delivery {
   std::vector<uint32_t> by_channel_;  // Indexes of the messages. It is made when it is first needed.
 };
 
-// Like read_entries, with the messages. It stops after about a megabyte.
+// Like read_entries, with the messages. It stops after about a megabyte, or `most_bytes`.
 Task<Cause> read_deliveries(NoticeHost& host, const OwnedRun& head, uint64_t from,
-                            std::vector<Delivery>& deliveries);
+                            std::vector<Delivery>& deliveries, uint64_t most_bytes = UINT64_MAX);
 
 }  // namespace tessera

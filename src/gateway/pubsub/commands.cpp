@@ -124,6 +124,10 @@ Post post_of(const Command& command, Args args, const Rights& rights) {
   return checked_post(&command == kCommands.data() ? 0 : TESSERA_SHARDED, args, rights);
 }
 
+bool subscribes(const Command& command) {
+  return command.name.ends_with("subscribe") && !command.name.ends_with("unsubscribe");
+}
+
 std::optional<std::string> refusal_while_subscribed(const Command& command) {
   const Bytes name = command.name;
   if (name.ends_with("subscribe") || name == "ping" || name == "quit" || name == "reset") return std::nullopt;

@@ -10,6 +10,7 @@ namespace tessera::gateway {
 std::span<const Command> pubsub_commands();
 
 // Outside a batch such a command goes to the outbox, and is not run.
+bool subscribes(const Command& command);
 bool publishes(const Command& command);
 // Throws a Refusal if it is past a limit.
 Post post_of(const Command& command, Args args, const Rights& rights);

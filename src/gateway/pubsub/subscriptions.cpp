@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kListenLasts = 10s;
 // It outlasts the recovery from a server's death.
 constexpr Duration kLongestClose = 10s;
+// For how long a subscriber that reads may find the gateway without memory for its messages.
+constexpr Duration kLongestWithoutRoom = 10s;
 constexpr Duration kAfterRefusal = 5ms;
 constexpr size_t kMostUnsentBytes = kMiB;
 // With its listen, in the gateway and in the library.
@@ -54,9 +56,11 @@ Task<> Subscriptions::subscribe(uint32_t kind, OwnedArgs names) {
       if (!each->position.empty())
         backend_.spawn(withdraw(backend_, each, session_.shared.settings.timeout()));
     }
+    // A passing error would only reach an application whose library is about to succeed.
     std::string text;
-    Reply(text, session_.protocol).error(error);
-    co_return session_.output.append(text);
+    if (!error.starts_with("UNAVAILABLE")) Reply(text, session_.protocol).error(error);
+    session_.output.append(text);
+    co_return cut_off();
   }
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (const auto found = fresh.extract(wanted[i])) add(found.mapped());
@@ -118,6 +122,7 @@ Task<> Subscriptions::withdraw(Backend& backend, Handle subscription, Duration t
 }
 
 Task<> Subscriptions::relay(Backend& backend, Handle subscription) {
+  std::optional<Time> lacks_room_since;
   while (Subscriptions* const owner = subscription->owner) {
     if (owner->is_backed_up()) {
       co_await owner->has_room_.wait();
@@ -127,8 +132,16 @@ Task<> Subscriptions::relay(Backend& backend, Handle subscription) {
         Request::listen(subscription->name, subscription->position).timeout(kListenLasts)));
     if (subscription->owner == nullptr) break;
     if (failed(result.status) && !is_temporary(result.status)) co_return owner->cut_off();
-    if (failed(result.status) || !owner->deliver(*subscription, result))
-      co_await sleep_for(backend.env(), kAfterRefusal);
+    if (!failed(result.status) && owner->deliver(*subscription, result)) {
+      lacks_room_since.reset();
+      continue;
+    }
+    if (!failed(result.status) && !owner->is_backed_up()) {
+      const Time now = backend.env().now();
+      lacks_room_since = lacks_room_since.value_or(now);
+      if (now - *lacks_room_since >= kLongestWithoutRoom) co_return owner->cut_off();
+    }
+    co_await sleep_for(backend.env(), kAfterRefusal);
   }
 }
 

@@ -24,11 +24,13 @@ class Subscriptions {
   bool empty() const { return count_ == 0; }
   size_t held_bytes() const { return held_bytes_; }
 
-  // These add their replies to the session's output. One that fails has one error, and changes nothing.
+  // These add their replies to the session's output. One that fails cuts the client off.
   Task<> subscribe(uint32_t kind, OwnedArgs names);
   // With no names it ends all of that kind. Messages that were published before it still arrive.
   Task<> unsubscribe(uint32_t kind, OwnedArgs names);
   void clear();
+  // Libraries never repeat a SUBSCRIBE that has got an error, but all subscribe again on a new connection.
+  void cut_off();
   // The connection has sent what it could, and counts the memory of the rest.
   void note_sent();
 
@@ -50,7 +52,6 @@ class Subscriptions {
   Task<> close(Handle subscription);
   bool deliver(Subscription& subscription, const tessera_result& result);
   bool is_backed_up() const;
-  void cut_off();
   void add(const Handle& subscription);
   void remove(Subscription& subscription);
   void confirm(Bytes verb, uint32_t kind, std::optional<Bytes> name);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A pattern's subscriber that has missed messages gets LOST, also while its other channels are busy.
 
 Two games listen to `match:*` ten times a second, one with a blocking client and `wait=False`, and one with

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A gateway's subscriber that reads again after a short pause gets its messages, or is disconnected.
 
 Two connections subscribe to one pattern on a gateway of 132 MiB. One reads nothing for the few seconds in

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A stock library's subscriber hears its channel again once servers that were only paused have returned.
 
 redis-py listens in its own thread and logs its errors. The home and its standby are paused for 15 s, and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Python's `listen(wait=False)` returns a message that was published before it, or shows that it has stopped
 short.
 

@@ -407,6 +407,70 @@ void a_subscriber_that_falls_behind_is_told(Stage& stage) {
          "but not so late");
 }
 
+// The name of a channel in that ring.
+std::string channel_in(uint32_t ring) {
+  std::string name = "match:";
+  while (ring_of(name) != ring) name += 'x';
+  return name;
+}
+
+// Each listen finds a message in one ring at once, while another ring has lost one.
+template <uint32_t Flags>
+void a_busy_ring_hides_no_loss(Stage& stage) {
+  ClientProcess& sender = stage.client();
+  ClientProcess& reader = stage.client();
+  const auto send = [&](uint32_t ring, Bytes message) {
+    const std::string channel = channel_in(ring);
+    expect(call(stage, sender, asking(TESSERA_PUBLISH, channel, message)).status == TESSERA_OK,
+           "it is published");
+  };
+  std::string position = subscribe(stage, reader, "match:*", TESSERA_PATTERN);
+  send(0, std::string(1000, 'm'));
+  stage.world.run_for(31s);
+  for (int listens = 0;; ++listens) {
+    expect(listens < 4, "the subscriber is told of its loss");
+    send(1, "goal");
+    const Outcome heard =
+        call(stage, reader, asking(TESSERA_LISTEN, "match:*", position, TESSERA_PATTERN | Flags));
+    if (heard.status == TESSERA_LOST) return;
+    position = heard.value;
+    stage.world.run_for(100ms);
+  }
+}
+
+void a_result_has_one_limit_for_all_rings(Stage& stage) {
+  constexpr size_t kEach = 24;
+  const std::string message(16 * kKiB, 'm');
+  ClientProcess& client = stage.client();
+  std::string position = subscribe(stage, client, "match:*", TESSERA_PATTERN);
+  for (uint32_t ring = 0; ring < kRings; ++ring) {
+    const std::string channel = channel_in(ring);
+    for (size_t i = 0; i < kEach; ++i)
+      expect(call(stage, client, asking(TESSERA_PUBLISH, channel, message)).status == TESSERA_OK,
+             "it is published");
+  }
+  for (size_t due = kRings * kEach; due > 0;) {
+    const Outcome heard = call(stage, client, asking(TESSERA_LISTEN, "match:*", position, TESSERA_PATTERN));
+    const size_t count = heard.messages.size();
+    expect(count > 0 && count <= due, "each message comes once");
+    expect((count - 1) * message.size() < 4 * kMiB, "a result ends with the entry that fills it");
+    due -= count;
+    position = heard.value;
+  }
+}
+
+void a_listen_at_once_passes_other_channels(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const std::string position = subscribe(stage, client);
+  const std::string other = channel_in(ring_of("news"));
+  const std::string message(16 * kKiB, 'm');
+  for (size_t bytes = 0; bytes < 6 * kMiB; bytes += message.size())
+    expect(call(stage, client, asking(TESSERA_PUBLISH, other, message)).status == TESSERA_OK,
+           "it is published");
+  publish(stage, client, "ours");
+  expect(listen_at_once(stage, client, position).messages.size() == 1, "it finds what was waiting");
+}
+
 void a_lost_ring_is_not_taken_for_its_successor(Stage& stage) {
   ClientProcess& sender = stage.client();
   ClientProcess& reader = stage.client();
@@ -511,6 +575,10 @@ std::vector<Story> notice_stories() {
        a_subscriber_that_falls_behind_is_told<1, 1000>,
        kRoomy,
        {"gone_body_is_empty"}},
+      {"ABusyRingHidesNoLoss", a_busy_ring_hides_no_loss<0>, kRoomy, {"follower_starts_anywhere"}},
+      {"ABusyRingHidesNoLossAtOnce", a_busy_ring_hides_no_loss<TESSERA_AT_ONCE>, kRoomy},
+      {"AResultHasOneLimitForAllRings", a_result_has_one_limit_for_all_rings, kRoomy},
+      {"AListenAtOncePassesOtherChannels", a_listen_at_once_passes_other_channels, kRoomy},
       {"ALostRingIsNotTakenForItsSuccessor",
        a_lost_ring_is_not_taken_for_its_successor,
        kRoomy,
