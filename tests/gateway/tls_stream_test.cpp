@@ -1,5 +1,6 @@
 // A TLS stream by itself, with OpenSSL as its client. The test decides when the stream reads.
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
 #include "gateway/hello_gauge.h"
 #include "gateway/in_process.h"
