@@ -63,7 +63,7 @@ def for_writer(error: Error) -> Error:
 
 
 def error_of_call(failures: Sequence[Error], changed_keys: int) -> Error:
-    """What a call of several requests raises. It is a plain Error only if none of them can have been applied."""
+    """What a call of several requests raises. A plain Error means that none of them was applied."""
     error = max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
     if changed_keys == 0 or isinstance(error, OutcomeUnknown):
         return error

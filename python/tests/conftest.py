@@ -1,4 +1,4 @@
-"""These tests need `tessera` and `tessera-statuses` on PATH, and libtessera.so.0 where the loader finds it."""
+"""These tests need `tessera` and `tessera-statuses` on PATH, and libtessera.so.0 on the loader's."""
 
 import contextlib
 import subprocess

@@ -70,9 +70,9 @@ def test_a_call_means_what_it_means_in_cpp(client: Client, config: Path, kind: s
 def test_a_plain_error_of_multi_put_means_that_nothing_was_stored(client: Client, config: Path) -> None:
     large = bytes(5 << 20)
     with pytest.raises(OutcomeUnknown, match="changed 1 keys, and then failed as invalid"):
-        client.multi_put({"part:small": "1", "part:large": large})
+        client.multi_put({"part:small": b"1", "part:large": large})
     with PolledClient(config) as polled, pytest.raises(OutcomeUnknown):
-        pending = polled.multi_put({"part:small": "2", "part:large": large})
+        pending = polled.multi_put({"part:small": b"2", "part:large": large})
         polled.flush()
         pending.result()
     with pytest.raises(Error) as raised:
