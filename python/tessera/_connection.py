@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from . import _abi
-from ._requests import end_of, may_change
+from ._requests import end_of, share_a_key
 from ._results import Error, Status, error_of
 
 T = TypeVar("T")
@@ -106,25 +106,21 @@ class Connection:
         """
         if self._writes:
             deadline = time.monotonic() + timeout
-            self._await_interrupted_writes({key for each in requests for key in each.keys}, deadline)
+            self._await_interrupted_writes(requests, deadline)
             timeout = deadline - time.monotonic()
         # Tags never repeat, so the late results of a call that Ctrl-C ended can be told apart.
         first_tag, count = self._next_tag, len(requests)
         self._next_tag += count
         answers: dict[int, T] = {}
         failures: list[Error] = []
-        carried: dict[int, int] = {}  # What each request has taken from `_owed`.
         submitted, progress_at, held_back = 0, time.monotonic(), False
         while len(answers) + len(failures) < count:
             wait_us, pause_at = 0, min(submitted + _SUBMITS_BETWEEN_POLLS, count)
             while submitted < pause_at:
                 request = requests[submitted]
                 request.tag = tag = first_tag + submitted
-                if request.op not in _abi.READS and request.op != _abi.SYNC:
+                if request.writes and request.op != _abi.SYNC:
                     self._writes[tag] = request
-                    if self._owed and request.op in (_abi.COUNTER_ADD, _abi.COUNTER_DELETE):
-                        carried[tag] = carried.get(tag, 0) + (owed := self._owed.pop(request.keys[0], 0))
-                        request.delta += owed
                 waited = time.monotonic() - progress_at
                 refusal = self.submit(request, timeout - waited if held_back else timeout)
                 if refusal:
@@ -135,7 +131,7 @@ class Connection:
                 submitted += 1
                 if refusal:
                     failures.append(refusal)
-                    self._owe(request, refusal.status, carried.get(tag, 0))
+                    self.owe(request, refusal.status, request.carried)
             if submitted == count > len(answers) + len(failures):
                 wait_us = SLICE_US
             answered = len(answers)
@@ -148,18 +144,25 @@ class Connection:
                 self._writes.pop(result.tag, None)
                 if isinstance(end := end_of(requests[index], result, decode), Error):
                     failures.append(end)
-                    self._owe(requests[index], result.status, carried.get(result.tag, 0))
+                    self.owe(requests[index], result.status, requests[index].carried)
                 else:
                     answers[index] = end
             if len(answers) > answered:
                 progress_at = time.monotonic()
         return answers, failures
 
-    def _await_interrupted_writes(self, keys: set[bytes], deadline: float) -> None:
+    def _await_interrupted_writes(self, requests: Sequence[_abi.Request], deadline: float) -> None:
         """They have ended as unknown, but the library would let later requests overtake them."""
+        keys = {key for request in requests for key in request.keys}
+
+        def is_ahead(write: _abi.Request) -> bool:
+            if write.op in _abi.BY_PREFIX or any(request.op in _abi.BY_PREFIX for request in requests[:1]):
+                return any(share_a_key(write, request) for request in requests)
+            return not keys.isdisjoint(write.keys)
+
         while self.stats().in_flight:
             left_us = int((deadline - time.monotonic()) * 1e6)
-            if left_us < 0 or not any(may_change(write, keys) for write in self._writes.values()):
+            if left_us < 0 or not any(map(is_ahead, self._writes.values())):
                 return
             for result in self.results[: self.poll(min(left_us, SLICE_US))]:
                 self._end_interrupted_write(result)
@@ -167,9 +170,10 @@ class Connection:
 
     def _end_interrupted_write(self, result: _abi.Result) -> None:
         if (write := self._writes.pop(result.tag, None)) is not None:
-            self._owe(write, result.status, write.delta)
+            self.owe(write, result.status, write.delta)
 
-    def _owe(self, write: _abi.Request, status: int, delta: int) -> None:
+    def owe(self, write: _abi.Request, status: int, delta: int) -> None:
+        """Of a write that has ended so, this much must count although its caller will not repeat it."""
         if delta and write.op == _abi.COUNTER_ADD and status not in (Status.OK, Status.UNKNOWN):
             self._owed[write.keys[0]] = self._owed.get(write.keys[0], 0) + delta
 
@@ -178,6 +182,9 @@ class Connection:
         return int(self._library.tessera_poll(self._handle, self.results, BATCH_RESULTS, wait_us))
 
     def submit(self, request: _abi.Request, seconds_left: float) -> Error | None:
+        if self._owed and request.op in (_abi.COUNTER_ADD, _abi.COUNTER_DELETE):
+            owed = self._owed.pop(request.keys[0], 0)
+            request.carried, request.delta = request.carried + owed, request.delta + owed
         if seconds_left <= 0:
             return error_of(Status.UNAVAILABLE, _NEVER_STARTED)
         # The library counts the age of a request with an id only from when it takes it.

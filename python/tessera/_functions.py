@@ -74,6 +74,7 @@ class Callback:
         """By the last run, which then changed nothing."""
         self._decide = decide
         self._verdict: Verdict = Action.KEEP  # The library reads its values after the run has returned.
+        request.is_snapshot = False
         if request.op == _abi.UPDATE:
             self._function = _abi.UpdateFunction(self._update)
             request.update = ctypes.cast(self._function, ctypes.c_void_p)

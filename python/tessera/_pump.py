@@ -17,7 +17,7 @@ from . import _abi, _functions
 from ._backlog import BEHIND_A_CANCELLED_WRITE, Backlog
 from ._connection import BATCH_RESULTS, RETRY_US, SLICE_US, Connection
 from ._operations import Call
-from ._requests import end_of, may_change
+from ._requests import end_of, share_a_key
 from ._results import Error, OutcomeUnknown, Status, error_of_call, is_foreign
 from ._worker import Worker
 
@@ -43,6 +43,7 @@ class Pending(Generic[T]):
         self._began = time.monotonic()
         self._ends: dict[int, Any] = {}  # An answer or an Error, by the index of its request.
         self._follows: list[Pending[Any]] = []  # Cancelled writes of its keys.
+        self._is_cancelled = False
         self._outcome: tuple[T] | BaseException | None = None
 
     def done(self) -> bool:
@@ -132,12 +133,11 @@ class Pump:
 
     def note_cancelled(self, write: Pending[Any]) -> None:
         """To its caller it has ended as unknown, so later requests on its keys must not overtake it."""
-        if (
-            write not in self.unfinished
-            or not write._call.writes()
-            or write._call.requests[0].op == _abi.SYNC
-        ):
+        if not write._call.writes() or write._call.requests[0].op == _abi.SYNC:
             return
+        write._is_cancelled = True
+        if write not in self.unfinished:
+            return self._carry_over(write)
         if write._call.requests[0].op == _abi.DELETE_PREFIX:
             self._cancelled_prefixes.add(write)
         for key in write._keys():
@@ -191,15 +191,23 @@ class Pump:
             return
         self.unfinished.add(pending)
         if self._cancelled:
-            keys = pending._keys()
-            pending._follows = [each for key in keys for each in self._cancelled.get(key, ())] + [
-                each for each in self._cancelled_prefixes if may_change(each._call.requests[0], keys)
+            pending._follows = [
+                each for request in pending._call.requests for each in self._ahead_of(request)
             ]
         for index, request in enumerate(pending._call.requests):
-            flight, held = (pending, index), self._held[request.op not in _abi.READS]
+            flight, held = (pending, index), self._held[request.writes]
             if held or self._submit(flight):
                 held.add(request, self._deadline_of(pending), functools.partial(self._submit, flight))
         self._end_if_answered(pending)
+
+    def _ahead_of(self, request: _abi.Request) -> Iterator[Pending[Any]]:
+        """The cancelled writes that share a key with it."""
+        is_wide = request.op in _abi.BY_PREFIX
+        for key in (
+            (key for key in self._cancelled if key.startswith(request.keys[0])) if is_wide else request.keys
+        ):
+            yield from self._cancelled.get(key, ())
+        yield from (each for each in self._cancelled_prefixes if share_a_key(each._call.requests[0], request))
 
     def _submit(self, flight: _Flight) -> Error | None:
         """Returns the refusal if the library is busy."""
@@ -265,8 +273,17 @@ class Pump:
         if len(pending._ends) == len(pending._call.requests) and pending in self.unfinished:
             self._end(pending, pending._conclude(self._connection))
 
+    def _carry_over(self, pending: Pending[Any]) -> None:
+        """The next addition to its counter completes one that has failed with nobody to hear of it."""
+        if isinstance(pending._outcome, Error) and pending._call.requests:
+            write = pending._call.requests[0]
+            owed = write.delta if pending._is_cancelled else write.carried
+            write.delta, write.carried = write.delta - owed, 0
+            self._connection.owe(write, pending._outcome.status, owed)
+
     def _end(self, pending: Pending[T], outcome: tuple[T] | BaseException) -> None:
         pending._outcome = outcome
+        self._carry_over(pending)
         self.ended[pending] = None
         self.unfinished.discard(pending)
         pending._follows.clear()

@@ -126,10 +126,12 @@ def request(
     return raw
 
 
-def may_change(write: _abi.Request, keys: set[bytes]) -> bool:
-    if write.op == _abi.DELETE_PREFIX:
-        return any(key.startswith(write.keys[0]) for key in keys)
-    return not keys.isdisjoint(write.keys)
+def share_a_key(one: _abi.Request, other: _abi.Request) -> bool:
+    """A request by prefix has every key that begins so."""
+    for wide, narrow in (one, other), (other, one):
+        if wide.op in _abi.BY_PREFIX and any(key.startswith(wide.keys[0]) for key in narrow.keys):
+            return True
+    return not set(one.keys).isdisjoint(other.keys)
 
 
 def put(key: Data, value: Data, options: WriteOptions | StepOptions) -> _abi.Request:
@@ -211,6 +213,7 @@ def transaction(steps: list[_abi.Request], request_id: Data | None) -> _abi.Requ
     raw = request(_abi.TRANSACTION, b"", WriteOptions(request_id=request_id))
     array = (_abi.Request * len(steps))(*steps)
     raw.steps, raw.step_count, raw.owner = ctypes.addressof(array), len(steps), (array, steps)
+    raw.is_snapshot = request_id is None and not any(step.writes for step in steps)
     if steps:
         raw.keys = [step.keys[0] for step in steps]
     return raw

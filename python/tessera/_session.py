@@ -69,7 +69,7 @@ class Session:
         self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T], timeout: float | None
     ) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
-        writes = any(request.op not in _abi.READS for request in requests)
+        writes = any(request.writes for request in requests)
         deadline = time.monotonic() + (timeout or self.timeout)
         depth, number, order = self._thread.depth, self._choose(), self.order()
         answers: dict[int, T] = {}

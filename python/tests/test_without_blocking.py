@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import random
 import select
 import signal
@@ -10,7 +11,19 @@ from typing import Any
 import pytest
 from test_client import frozen, status_of
 
-from tessera import Action, AsyncClient, Client, Expiring, Item, OutcomeUnknown, Pending, PolledClient, Status
+from tessera import (
+    Action,
+    AsyncClient,
+    Client,
+    Expiring,
+    Item,
+    OutcomeUnknown,
+    Pending,
+    PolledClient,
+    Status,
+    Step,
+    _operations,
+)
 
 
 def tally(item: Item | None) -> bytes:
@@ -120,3 +133,42 @@ def test_asyncio_goes_on_while_the_servers_are_silent(own_cluster: Path) -> None
         client.close()
 
     asyncio.run(main())
+
+
+def test_the_next_addition_completes_a_cancelled_one(own_cluster: Path) -> None:
+    async def play() -> None:
+        async with AsyncClient(own_cluster / "cluster.toml") as client:
+            await client.put("the client", "is open")
+            with frozen(own_cluster):
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(client.add_to_counter("kills", 5, timeout=1), 0.01)
+                await client.flush()
+            await client.add_to_counter("kills", 1)
+            assert await client.get_counter("kills") == 6
+
+    asyncio.run(play())
+
+
+def test_a_delete_by_prefix_follows_cancelled_saves(config: Path) -> None:
+    async def play() -> None:
+        async with AsyncClient(config) as client:
+            for match in range(10):
+                keys = [f"ended:{match}:{part}" for part in ("score", "map")]
+                await client.multi_put(dict.fromkeys(keys, "old"))
+                steps = [Step.put(key, "saved") for key in keys]
+                saves = [asyncio.create_task(client.commit(steps)) for _ in range(8)]
+                await asyncio.sleep(0)
+                for save in saves:
+                    save.cancel()
+                assert await client.delete_prefix(f"ended:{match}:") == 2
+                await client.flush()
+                assert await client.multi_get(keys) == [None, None]
+
+    asyncio.run(play())
+
+
+def test_only_a_transaction_that_may_write_counts_as_a_write() -> None:
+    assert not _operations.snapshot(["a", "b"]).writes()
+    assert _operations.commit([Step.get("a")], request_id="spent").writes()
+    assert _operations.commit([Step.get("a"), Step.put("b", "")]).writes()
+    assert _operations.transact(["a"], lambda items: None).writes()
