@@ -109,7 +109,7 @@ void remove_names(const Call& call, tessera_type type) {
 
 std::vector<size_t> draw(size_t count, size_t size, Random& random) {
   if (std::min(count, size) > kMostDraws)
-    throw Lack("ERR value is out of range: at most 1000000 entries may be drawn");
+    throw Overrun("ERR value is out of range: at most 1000000 entries may be drawn");
   if (count < size / 8) {
     std::set<size_t> drawn;
     while (drawn.size() < count) drawn.insert(position_below(size, random));
@@ -133,7 +133,7 @@ void reply_at_random(const Call& call, const Showing& showing) {
   const int64_t count = integer_argument(args[1]);
   const bool with_values = args.size() == 3 && is(args[2], showing.with_values);
   if (args.size() > 2 && !with_values) throw Refusal(kSyntaxError);
-  if (count < -kMostDraws) throw Lack("ERR value is out of range: at most 1000000 draws may repeat");
+  if (count < -kMostDraws) throw Overrun("ERR value is out of range: at most 1000000 draws may repeat");
   const Entries entries = call.key().open(showing.type);
   std::vector<size_t> positions = draw(std::max<int64_t>(count, 0), entries.size(), random);
   for (int64_t left = count; left < 0 && !entries.empty(); ++left)
@@ -141,7 +141,7 @@ void reply_at_random(const Call& call, const Showing& showing) {
   const EntryList drawn = entries.pick(positions);
   size_t bytes = 0;
   for (const Bytes entry : drawn) bytes += entry.size();
-  if (bytes > kMaxReplyBytes) throw Lack(kReplyTooLarge);
+  if (bytes > kMaxReplyBytes) throw Overrun(kReplyTooLarge);
   with_values ? reply.pairs(drawn.size()) : reply.array(drawn.size());
   for (const Bytes entry : drawn) {
     if (with_values) reply.pair();

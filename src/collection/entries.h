@@ -1,6 +1,6 @@
 // A collection as commands read and change it, whether its head is whole or paged.
 //
-// Any call may throw a Refusal, so a command replies only when it has all that it needs.
+// Any call may throw a CommandError, so a command replies only when it has all that it needs.
 #pragma once
 
 #include "collection/index.h"

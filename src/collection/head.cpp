@@ -27,7 +27,7 @@ void take_all(Bytes& rest, size_t count, auto& all) {
 }  // namespace
 
 void refuse_size() {
-  throw Lack(
+  throw Overrun(
       "ERR one command may write at most 1 MiB of a collection, and an archived collection may take at most "
       "1 "
       "MiB; nothing was changed");
@@ -60,7 +60,7 @@ PagedHead::PagedHead(Bytes head) {
 std::optional<PagedHead> PagedHead::in(Bytes head) {
   try {
     if (is_paged(head)) return PagedHead(head);
-  } catch (const Refusal&) {
+  } catch (const Overrun&) {
     return std::nullopt;
   }
   return std::nullopt;

@@ -17,14 +17,14 @@ namespace tessera::collection {
 
 // Each change rewrites the head, so this bounds a command's time. Two fit a transaction's record with ease.
 constexpr size_t kMaxHeadBytes = kMiB;
-// Throws the Lack of a command that would pass it.
+// Throws the Overrun of a command that would pass it.
 [[noreturn]] void refuse_size();
 
 constexpr char kWhole = 0;
 constexpr char kPaged = 1;
 inline bool is_paged(Bytes head) { return head.starts_with(kPaged); }
 
-// Throws a Refusal unless the head is whole.
+// Throws an Overrun unless the head is whole.
 Run run_in(Bytes head);
 
 // Makes a whole head of entries that come in their order.
@@ -81,7 +81,7 @@ struct PagedHead {  // NOLINT(bugprone-exception-escape): moving a small vector 
   uint64_t checked_loss = 0;  // The accepted loss after which all its pages were found.
 
   PagedHead() = default;
-  // Throws a Refusal unless the head has that form.
+  // Throws an Overrun unless the head has that form.
   explicit PagedHead(Bytes head);
   // Nothing for any other bytes.
   static std::optional<PagedHead> in(Bytes head);

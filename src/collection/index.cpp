@@ -16,12 +16,6 @@ constexpr int kGuesses = 8;
 
 constexpr Run kNoEntries;
 
-// Nobody sees it, because the run is discarded.
-class Miss : public Lack {
- public:
-  Miss() : Lack("UNAVAILABLE not applied: a page of the collection has yet to be fetched") {}
-};
-
 }  // namespace
 
 // Goes through the keys of all layers, in either direction.

@@ -1,6 +1,6 @@
 // One index of a paged collection, read through all its layers. order.h says what those are.
 //
-// Each call throws a Refusal if it misses a page, once it has noted all that it can tell it will need.
+// Each call throws a Miss if it lacks a page, once it has noted all that it can tell it will need.
 #pragma once
 
 #include "collection/page.h"

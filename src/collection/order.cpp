@@ -23,7 +23,7 @@ std::string label_between(Key before, Key after) {
   for (bool is_bounded = before.number == after.number;;) {
     const size_t at = fraction.size();
     if (at == std::numeric_limits<FractionLength>::max())
-      throw Lack("ERR too many elements have been inserted at this one place of the list");
+      throw Overrun("ERR too many elements have been inserted at this one place of the list");
     const bool has_low = at < before.rest.size();
     const int low = has_low ? static_cast<uint8_t>(before.rest[at]) : 0;
     const int high = is_bounded && at < after.rest.size() ? static_cast<uint8_t>(after.rest[at]) : kBeyond;

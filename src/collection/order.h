@@ -93,7 +93,7 @@ constexpr size_t kLabelBytes = sizeof(uint64_t) + sizeof(FractionLength);
 // A list can grow from here in both directions for centuries.
 constexpr uint64_t kMiddleLabel = uint64_t{1} << 63;
 std::string label_of(Key key);
-// Throws a Refusal if it would be too long.
+// Throws an Overrun if it would be too long.
 std::string label_between(Key before, Key after);
 
 inline Bytes rest_of(Order order, Bytes entry) {

@@ -29,7 +29,7 @@ class PackedSink final : public Sink {
   void integer(int64_t value) override { put(TESSERA_INTEGER, value); }
   void score(double value) override { put(TESSERA_SCORE, value); }
   void bulk(Bytes value) override {
-    if (out_.size() + value.size() > kMaxReplyBytes) throw Lack(kReplyTooLarge);
+    if (out_.size() + value.size() > kMaxReplyBytes) throw Overrun(kReplyTooLarge);
     put(TESSERA_BYTES, static_cast<Length>(value.size()));
     out_ += value;
   }
@@ -90,9 +90,9 @@ const char* run_packed(Bytes key, Bytes words, Holder& holder, uint64_t seed, st
   Random random(mix(seed));
   try {
     command->run({Args(key.data(), {slices.data(), slices.size()}), {&holder, 1}, sink, random});
-  } catch (const Refusal& refusal) {
+  } catch (const CommandError& error) {
     reply.clear();
-    return kept_for_ever(refusal.what());
+    return kept_for_ever(error.what());
   }
   return nullptr;
 }

@@ -111,7 +111,7 @@ const Page* PageCache::find(PageId id) {
 
 void PageCache::expect_bytes(uint64_t bytes) const {
   if (run_bytes_ + bytes > most_bytes_ / 2)
-    throw Lack(
+    throw Overrun(
         "ERR the command would read more pages than half of `page_cache_bytes` holds; take it in parts");
 }
 

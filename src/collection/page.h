@@ -12,6 +12,7 @@
 
 #include "base/random.h"
 #include "collection/parking.h"
+#include "words/refusal.h"
 
 namespace tessera::collection {
 
@@ -29,7 +30,7 @@ struct PageId {
 
 class alignas(64) Page {
  public:
-  // Throws a Refusal unless the bytes have that form.
+  // Throws an Overrun unless the bytes have that form.
   Page(PageId its_id, std::string stored);
   Page(const Page&) = delete;
   // What comes before the run.
@@ -90,6 +91,12 @@ struct Want {
   bool room = false;  // The head is too long until its changes have gone to a level.
 };
 
+// Nobody sees its text, because the run is discarded.
+class Miss : public NotYet {
+ public:
+  Miss() : NotYet("UNAVAILABLE not applied: a page of the collection has yet to be fetched") {}
+};
+
 // No page changes, so none needs checking. It is for one thread.
 class PageCache {
  public:
@@ -97,7 +104,7 @@ class PageCache {
 
   // ---- For commands ----
 
-  // Null if it is not here. It lasts until the next add() or drop(). Both throw a Refusal if the run would
+  // Null if it is not here. It lasts until the next add() or drop(). Both throw an Overrun if the run would
   // need more pages than can be held.
   const Page* find(PageId id);
   // The same in two steps, so that several pages can be on their way from memory at once.

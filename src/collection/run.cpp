@@ -10,7 +10,7 @@ constexpr size_t kUsualGrowthEntries = 4;
 
 }  // namespace
 
-void refuse_form() { throw Lack("ERR the collection has a form that needs a later release"); }
+void refuse_form() { throw Overrun("ERR the collection has a form that needs a later release"); }
 
 Run::Run(Bytes stored) {
   if (stored.size() < kNumberBytes) refuse_form();

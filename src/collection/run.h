@@ -24,7 +24,7 @@ struct Span {
   size_t size() const { return end - first; }
 };
 
-// Throws the Lack that answers bytes which this release cannot read.
+// Throws the Overrun that answers bytes which this release cannot read.
 [[noreturn]] void refuse_form();
 
 // The first of the positions below `size` for which the test fails. It must hold for all before that one.
@@ -37,7 +37,7 @@ size_t count_leading(size_t size, auto test) {
 class Run {
  public:
   Run() = default;
-  // Throws a Refusal unless the bytes have that form.
+  // Throws an Overrun unless the bytes have that form.
   explicit Run(Bytes stored);
 
   size_t size() const { return size_; }

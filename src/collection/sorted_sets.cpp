@@ -65,7 +65,7 @@ void add(const Call& call, const Adding& adding) {
     given.push_back(score_argument(adding.pairs[i]));
     members.push_back(adding.pairs[i + 1]);
     if (members.back().size() > kMaxMemberBytes)
-      throw Lack("ERR a sorted set's member may have at most 256 KiB");
+      throw Overrun("ERR a sorted set's member may have at most 256 KiB");
   }
   const Entries set = call.key().open(TESSERA_SORTED_SET);
   const EntryList names = sorted(members);

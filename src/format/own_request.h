@@ -4,6 +4,7 @@
 // - a request on one key may name a hidden key
 // - an update's or a transaction's function is shown the heads of collections, and may set an item's
 //   `reserved_type`
+// - a request that ends as TESSERA_INVALID declines its request id
 // - a put's `delta` is its value's type
 // - a transaction with a `delta` is brief, and has so many ms to prepare (client/transaction/brief.h)
 // - a scan with values gives the heads, and its result's `value` has a byte for each entry's type

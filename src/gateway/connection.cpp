@@ -440,7 +440,7 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (resolved_ == nullptr) {
     try {
       resolved_ = &resolve(envelope, session_.multi.open);
-    } catch (const Refusal& refusal) {
+    } catch (const CommandError& refusal) {
       if (is_http(words[0]))
         return take({Parser::Kind::kMalformed, 0, "ERR Protocol error: this is not an HTTP server"});
       return refuse(refusal.what(), envelope);
@@ -494,7 +494,7 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
   try {
     if (queued && session_.multi.queued.bytes() > kScantBytes && session_.memory.is_short()) {
       std::exchange(session_.multi.queued, {});
-      throw Refusal(Shortage().what());
+      throw Shortage();
     }
     if (queued) {
       session_.multi.queue(command, args);
@@ -510,11 +510,9 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
       session_.interpreter.renew_budget();  // For SCRIPT LOAD.
       std::get<Local>(command.run)(args, session_, lone_reply_);
     }
-  } catch (const Refusal& refusal) {
+  } catch (const CommandError& refusal) {
     note_refused(refusal.what(), envelope);
     guard_.reply_with_error(session_.starting, refusal.what(), lone_reply_);
-  } catch (const Overrun& overrun) {
-    lone_reply_.error(overrun.what());
   }
   out_.take(lone_text_);
   return true;
@@ -526,7 +524,7 @@ bool Connection::start_publish(const Command& command, const Envelope& envelope)
   try {
     session_.outbox.add(post_of(command, envelope.words.from(1), session_.rights));
     return true;
-  } catch (const Refusal& refusal) {
+  } catch (const CommandError& refusal) {
     return refuse(refusal.what(), envelope);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "config/toml.h"
 #include "gateway/command/command.h"
+#include "gateway/pubsub/commands.h"
 #include "net/service.h"
 #include "words/text.h"
 
@@ -43,6 +44,8 @@ const char* Rights::refusal(const Command& command, const Envelope& envelope) co
   const Args args = envelope.words.from(1);
   if (command.name == "script" && (is(args[0], "flush") || is(args[0], "show")))
     return "NOPERM this user may not flush or see the scripts of others";
+  // A MULTI must be spoiled as it is queued, or its other commands would be applied.
+  if (const char* error = publishes(command) ? channel_refusal(args[0], true) : nullptr) return error;
   const KeyList keys = command.name == "watch" ? KeyList(args, 1, args.size()) : command.keys_in(args);
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!keys[i].starts_with(prefix)) return "NOPERM a key lies outside this user's prefix";
@@ -50,9 +53,13 @@ const char* Rights::refusal(const Command& command, const Envelope& envelope) co
   return nullptr;
 }
 
+const char* Rights::channel_refusal(Bytes start, bool publishes) const {
+  if (publishes && read_only) return "NOPERM this user is read-only";
+  return start.starts_with(prefix) ? nullptr : "NOPERM a channel lies outside this user's prefix";
+}
+
 void Rights::check_channel(Bytes start, bool publishes) const {
-  if (publishes && read_only) throw Refusal("NOPERM this user is read-only");
-  if (!start.starts_with(prefix)) throw Refusal("NOPERM a channel lies outside this user's prefix");
+  if (const char* error = channel_refusal(start, publishes)) throw Refusal(error);
 }
 
 Users parse_users(Bytes text) {

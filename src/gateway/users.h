@@ -18,7 +18,9 @@ struct Rights {
   // The error reply if the resolved command is forbidden, or else null. A transaction holds only commands
   // that have passed this, and a script reaches only the keys that it names.
   const char* refusal(const Command& command, const Envelope& envelope) const;
-  // Throws a Refusal unless the user may use all channels that start so. A script names them only as it runs.
+  // The same for all channels that start so.
+  const char* channel_refusal(Bytes start, bool publishes) const;
+  // Throws that as a Refusal. A script names its channels only as it runs.
   void check_channel(Bytes start, bool publishes) const;
   // The prefix to scan for keys that start with `wanted`. The caller must still match each key.
   Bytes narrow(Bytes wanted) const { return wanted.starts_with(prefix) ? wanted : Bytes(prefix); }

@@ -7,17 +7,31 @@
 
 namespace tessera {
 
-// Ends a command that has changed nothing and replied nothing. what() is the error reply.
-class Refusal : public std::runtime_error {
- public:
-  using runtime_error::runtime_error;
+// what() is the error reply. Catch this only where no other command's effect depends on which of the three
+// kinds it is. See journal/kinds-of-refusal.md.
+class CommandError : public std::runtime_error {
+ protected:
+  explicit CommandError(const std::string& reply) : runtime_error(reply) {}
 };
 
-// The refusal of a command that Redis would run. A script cannot catch it, because it would go on as it never
-// does on Redis.
-class Lack : public Refusal {
+// Redis refuses the command too. It has changed nothing and replied nothing, and the others of its batch go
+// on.
+class Refusal : public CommandError {
  public:
-  using Refusal::Refusal;
+  explicit Refusal(const std::string& reply) : CommandError(reply) {}
+};
+
+// The command passes a limit that only Tessera has, perhaps halfway. Nothing of its batch may be stored, and
+// that answer is final.
+class Overrun : public CommandError {
+ public:
+  explicit Overrun(const std::string& reply) : CommandError(reply) {}
+};
+
+// The command lacks something that may come. Nothing of its batch may be stored, and nothing is decided.
+class NotYet : public CommandError {
+ public:
+  explicit NotYet(const std::string& reply) : CommandError(reply) {}
 };
 
 constexpr const char* kSyntaxError = "ERR syntax error";
@@ -37,7 +51,7 @@ inline int64_t integer_argument(Bytes word) {
 }
 
 inline Bytes pattern_argument(Bytes word) {
-  if (word.size() > kKiB) throw Lack("ERR a pattern may have at most 1024 bytes");
+  if (word.size() > kKiB) throw Overrun("ERR a pattern may have at most 1024 bytes");
   return word;
 }
 

@@ -35,7 +35,7 @@ void run(const gateway::Words& words, gateway::Cell& cell, OwnedArgs& owned) {
                   "a request id was given to more keys than a transaction holds");
     if (!command.on_each_key()) return;
     apply(command, args.from(0, command.stride(args)), cell, reply);
-  } catch (const Refusal& refusal) {
+  } catch (const CommandError& refusal) {
     reply.error(refusal.what());
   }
   TESSERA_CHECK(after_one_reply(text).empty(), "a command gave two replies");

@@ -91,8 +91,9 @@ TEST_F(WithUsers, ChannelsHaveThePrefixToo) {
         "PSUBSCRIBE shop*", "PUBSUB CHANNELS", "PUBSUB CHANNELS n*", "PUBSUB NUMSUB news", "PUBSUB NUMPAT"})
     EXPECT_THAT(shop(line), is_error("NOPERM")) << line;
   EXPECT_THAT(shop("EVAL \"return redis.call('publish', 'news', 'x')\" 0"), HasSubstr("NOPERM"));
-  for (const char* line : {"MULTI", "PUBLISH news x"}) shop(line);
-  EXPECT_THAT(shop("EXEC"), HasSubstr("NOPERM"));
+  for (const char* line : {"MULTI", "DEL shop:hat"}) shop(line);
+  EXPECT_THAT(shop("PUBLISH news x"), is_error("NOPERM"));
+  EXPECT_THAT(shop("EXEC"), is_error("EXECABORT"));
   EXPECT_EQ(shop("PUBLISH shop:news x"), integer(0));
   EXPECT_THAT(shop("PSUBSCRIBE shop:*"), HasSubstr("psubscribe"));
 

@@ -59,7 +59,7 @@ Task<PageHost::Fetch> PageHost::read_page(std::string key, PageId id) {
     if (found.cause.status == TESSERA_OK)
       result.page =
           std::make_shared<Page>(id, std::string(found.contents.present ? found.contents.value : ""));
-  } catch (const Refusal&) {
+  } catch (const Overrun&) {
     result.cause = kPageLost;
   }
   const std::pair level(id.level.low, id.level.high);
@@ -160,6 +160,11 @@ Task<bool> PageHost::sync(Bytes name) {
 
 bool PageHost::may_archive(Bytes name) {
   return cluster.may_archive({name, cluster.geometry().hash_seed}, name);
+}
+
+bool PageHost::is_archived(Bytes name) {
+  const Shard* owner = cluster.shard(cluster.shard_of({name, cluster.geometry().hash_seed}));
+  return owner != nullptr && !owner->view_is_behind() && owner->view().spec.archiving.keeps(name);
 }
 
 int64_t PageHost::now_ms() const { return cluster.peers().sender().clock().unix_ms(env.now()); }

@@ -44,7 +44,9 @@ class PageHost {
   bool has_missed_pages() const { return !missed_.empty(); }
   std::optional<collection::PageId> missed_page_of(const collection::PagedHead& head) const;
 
+  // The two differ while the client's view is behind. A final refusal may rest only on the second.
   bool may_archive(Bytes name);
+  bool is_archived(Bytes name);
   // An estimate, on which only progress may rest.
   int64_t now_ms() const;
   Time usual_deadline() const;

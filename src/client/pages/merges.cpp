@@ -50,7 +50,7 @@ struct Merges::Step {
     if (item->present == 0 || item->reserved_type == TESSERA_STRING) return TESSERA_KEEP;
     try {
       step.written = step.rewrite(static_cast<tessera_type>(item->reserved_type), stored);
-    } catch (const Refusal&) {
+    } catch (const Overrun&) {
       return TESSERA_KEEP;  // A later release has made it.
     }
     if (step.written == stored) return TESSERA_KEEP;

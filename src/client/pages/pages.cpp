@@ -49,7 +49,7 @@ Cause Pages::judge_run(Bytes name, Bytes head, bool memory_full) {
   if (want == cache().wants().end()) return {};
   // Otherwise no merge would help, and the command's own refusal stands.
   const bool awaits_room = want->room && (cache().parking() != nullptr || host_.thresholds.is_long(head)) &&
-                           (collection::is_paged(head) || !host_.may_archive(name));
+                           (collection::is_paged(head) || !host_.is_archived(name));
   if (want->pages.empty() && !awaits_room) return {};
   if (want->pages.empty() && memory_full) return kNoRoom;
   if (awaits_room) merges_.tend(name, head);
@@ -107,15 +107,21 @@ void Pages::note_change(Bytes name, Bytes before, Bytes after, bool memory_full)
 // ---- Copying ----
 
 Cause Pages::judge_copies(collection::LevelCopies& copies) {
-  std::erase_if(copies, [this](const auto& copy) { return !copy.id && host_.may_archive(copy.target); });
+  std::erase_if(copies, [this](const auto& copy) { return !copy.id && host_.is_archived(copy.target); });
   return std::ranges::all_of(copies, [](const auto& copy) { return copy.id.has_value(); }) ? Cause{}
                                                                                            : kLacking;
 }
 
-// A level that has been merged away meanwhile is left out. The next run asks for its successor.
+// A level that has been merged away meanwhile is left out, and so is one whose target's view is behind. The
+// next run asks again.
 Task<Cause> Pages::make_copies(collection::LevelCopies& copies, Time deadline) {
   for (collection::LevelCopy& copy : copies) {
-    const Cause cause = copy.id ? Cause{} : co_await copy_level(copy, deadline);
+    if (copy.id) continue;
+    if (host_.may_archive(copy.target)) {
+      co_await sleep_for(host_.env, kBetweenLooksForRoom);
+      break;
+    }
+    const Cause cause = co_await copy_level(copy, deadline);
     if (cause.status != TESSERA_OK && cause.status != kLacksPages) co_return cause;
   }
   std::erase_if(copies, [](const auto& copy) { return !copy.id; });

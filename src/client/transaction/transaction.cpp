@@ -175,7 +175,8 @@ Task<Cause> Transaction::settle_abandoned_records() {
 // A refusal may be the work of an earlier try with the same id. That id was stored before the refusal.
 Task<Cause> Transaction::look_for_id(Cause cause) {
   if (cause.status >= TESSERA_UNAVAILABLE || TESSERA_MUTANT(refusal_hides_id)) co_return cause;
-  const Role role = verdict_ == TESSERA_DECLINE ? Role::kDecline : Role::kLook;
+  const Role role =
+      verdict_ == TESSERA_DECLINE || is_final_limit(*request_, cause) ? Role::kDecline : Role::kLook;
   for (bool has_waited = TESSERA_MUTANT(look_past_check);; has_waited = true) {
     WriteBatch look(host_, deadline_);
     look.add(write_of_step(0), role, current_.attempt);

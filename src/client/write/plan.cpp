@@ -169,6 +169,10 @@ Cause Planner::attempt(const Submission& request) {
   const Cause verdict = evaluate(request, next);
   if (next.declined && request.has_id && !was_declined(request) && !TESSERA_MUTANT(decline_is_not_stored))
     return decline(request);
+  if (request.has_id && is_final_limit(request, verdict) && !was_declined(request)) {
+    const Cause declining = decline(request);
+    return declining.status == kKept.status ? verdict : declining;
+  }
   if (verdict.status != TESSERA_OK) return verdict;
   // With an id it is stored even so, or a late attempt could do what its caller was told had not been done.
   if (request.op == TESSERA_COLLECTION_CHANGE && next.value.data() == state_.value.data() &&

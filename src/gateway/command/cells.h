@@ -43,7 +43,6 @@ class Cells {
     for (size_t i = 0; i < items.size(); ++i) cells_[i].load(*items[i]);
     charge_ = Charge(account);
     loaded_bytes_ = loaded_bytes;
-    undecided_ = false;
   }
   // The cells stay for the next load(), which saves making them.
   void release() {
@@ -67,10 +66,6 @@ class Cells {
     if (!charge_.ask(bytes)) throw Shortage();
   }
 
-  // A script could not start. Its client will load it, and send it again with the same request id.
-  void leave_undecided() { undecided_ = true; }
-  bool is_undecided() const { return undecided_; }
-
  private:
   static constexpr size_t kFewKeys = 4;
   static char tag_of(Bytes key) { return static_cast<char>(std::hash<Bytes>()(key)); }
@@ -80,7 +75,6 @@ class Cells {
   Contents cells_;
   size_t loaded_bytes_ = 0;
   Charge charge_;
-  bool undecided_ = false;
 };
 
 }  // namespace tessera::gateway

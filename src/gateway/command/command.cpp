@@ -77,12 +77,12 @@ const Command& resolve(Args words) {
 
 void check_key(Bytes key) {
   if (key.size() > TESSERA_MAX_KEY_BYTES) {
-    throw Lack("ERR a key may have at most " + std::to_string(TESSERA_MAX_KEY_BYTES) + " bytes");
+    throw Overrun("ERR a key may have at most " + std::to_string(TESSERA_MAX_KEY_BYTES) + " bytes");
   }
 }
 
 void check_key_count(const KeyList& keys) {
-  if (keys.size() > TESSERA_MAX_TRANSACTION_KEYS) throw Lack(kTooManyKeys);
+  if (keys.size() > TESSERA_MAX_TRANSACTION_KEYS) throw Overrun(kTooManyKeys);
 }
 
 Refusal unknown_subcommand(Bytes command, Args args) {
@@ -103,7 +103,6 @@ void apply_whole(const Call& call, Cells& cells, Session& session, Reply& reply)
   try {
     run_whole(call, cells, session, reply);
   } catch (const Refusal& refusal) {
-    if (call.command->is_script()) cells.leave_undecided();
     reply.error(refusal.what());
   }
 }

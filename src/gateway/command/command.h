@@ -180,11 +180,11 @@ Refusal unknown_subcommand(Bytes command, Args args);
 // The cells are those of the command's KeyList.
 void run_on_collections(const collection::Command& command, Args args, std::span<Cell* const> cells,
                         Reply& reply);
-// Runs a command on one of its keys, and replies with its refusal if it throws one.
+// Runs a command on one of its keys, and replies with a Refusal if it throws one.
 void apply(const Command& command, Args args, Cell& cell, Reply& reply);
 // The same for the whole of a command that MULTI may hold.
 void apply_whole(const Call& call, Cells& cells, Session& session, Reply& reply);
-// The same, but it lets the refusal pass.
+// The same, but it lets the Refusal pass.
 void run_whole(const Call& call, Cells& cells, Session& session, Reply& reply);
 
 }  // namespace tessera::gateway

@@ -18,7 +18,7 @@ Footprint Footprint::alone(Call call, int64_t now_ms) {
   try {
     footprint.is_blind_ =
         command->blind != nullptr && command->blind(args.from(0, command->stride(args)), now_ms, unused);
-  } catch (const Refusal&) {
+  } catch (const CommandError&) {
     footprint.is_blind_ = false;
   }
   return footprint;

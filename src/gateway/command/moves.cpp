@@ -28,7 +28,7 @@ void copy(Args args, Cells& cells, Reply& reply) {
     } else if (!is(args[i], "db") || i + 1 == args.size()) {
       throw Refusal(kSyntaxError);
     } else if (integer_argument(args[++i]) != 0) {
-      throw Lack("ERR DB index is out of range");
+      throw Overrun("ERR DB index is out of range");
     }
   }
   if (args[0] == args[1]) throw Refusal("ERR source and destination objects are the same");

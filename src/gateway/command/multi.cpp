@@ -22,8 +22,9 @@ Task<> execute(Multi multi, Session& session) {
   co_await Solo::run(batch, session);
   session.scripts.end_exec(failed(batch.status()) || batch.repeated());
   batch.retire(session.output);
-  // One that the store takes for invalid would fail again, and with it any that came to inherit its watch.
-  if (failed(batch.status()) && !batch.is_unfit()) session.multi.keep_watch_of(std::move(multi));
+  // One that is past a limit would fail again, and with it any that came to inherit its watch.
+  if (failed(batch.status()) && batch.status() != TESSERA_INVALID)
+    session.multi.keep_watch_of(std::move(multi));
 }
 
 Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
@@ -91,7 +92,7 @@ Task<> watch(Args args, Session& session, Reply& reply) {
   Watch& watch = session.multi.watch;
   if (watch.left_over) watch = {};
   for (size_t i = 0; i < args.size(); ++i) check_key(args[i]);
-  if (!session.multi.keys.add({args, 1, args.size()})) throw Refusal(kTooManyKeys);
+  if (!session.multi.keys.add({args, 1, args.size()})) throw Overrun(kTooManyKeys);
   OwnedArgs fresh;
   for (size_t i = 0; i < args.size(); ++i) {
     if (!watch.keys.view().contains(args[i]) && !fresh.view().contains(args[i])) fresh.add(args[i]);
@@ -156,7 +157,7 @@ void Multi::spoil(Args words, bool temporary) {
   if (words.empty()) return keys.leave_open();
   try {
     keys.add(resolve(words).keys_in(words.from(1)));
-  } catch (const Refusal&) {
+  } catch (const CommandError&) {
     keys.leave_open();
   }
 }
@@ -176,14 +177,14 @@ Footprint Multi::footprint() const {
 
 void Multi::queue(const Command& command, Args args) {
   if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
-    throw Refusal("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
+    throw Overrun("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
-  if (!keys.add(command.keys_in(args))) throw Refusal(kTooManyKeys);
+  if (!keys.add(command.keys_in(args))) throw Overrun(kTooManyKeys);
   if (spoiled) return;
   queued.add(command, args);
   if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {
     std::exchange(queued, {});
-    throw Refusal("ERR a transaction takes at most 1024 commands and 16 MiB");
+    throw Overrun("ERR a transaction takes at most 1024 commands and 16 MiB");
   }
 }
 

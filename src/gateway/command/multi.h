@@ -32,7 +32,7 @@ struct Watch {
 };
 
 struct Multi {
-  // Throws a Refusal, after which the caller must call spoil().
+  // If it throws, the caller must call spoil().
   void queue(const Command& command, Args args);
   // A command has been refused. `temporary` means that its client may send the transaction again. It has no
   // words if it was too large to be read.

@@ -25,9 +25,11 @@ void eval(Args args, Cells& cells, Session& session, Reply& reply) {
   const std::string sha1 = BySha1 ? sha1_argument(args[0]) : load(args[0], session, false);
   const auto cached = BySha1 ? session.scripts.find(sha1) : nullptr;
   // Anybody's scripts can push one out of the cache, so the rest of a transaction must not do without it.
-  if (BySha1 && !cached && session.scripts.in_exec())
-    throw Overrun("NOSCRIPT No matching script, so the transaction was discarded. Please use EVAL.");
-  if (BySha1 && !cached) throw Refusal("NOSCRIPT No matching script. Please use EVAL.");
+  if (BySha1 && !cached) {
+    throw NotYet(session.scripts.in_exec()
+                     ? "NOSCRIPT No matching script, so the transaction was discarded. Please use EVAL."
+                     : "NOSCRIPT No matching script. Please use EVAL.");
+  }
   const Args keys = keys_of_script(args);
   session.interpreter.run({.sha1 = sha1,
                            .source = cached ? Bytes(*cached) : args[0],

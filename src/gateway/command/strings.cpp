@@ -22,7 +22,7 @@ bool holds(Guard guard, Bytes operand, const Cell& cell) {
 std::optional<Guard> comparison(Bytes option) {
   if (is(option, "ifeq")) return Guard::kEqual;
   if (is(option, "ifne")) return Guard::kNotEqual;
-  if (is(option, "ifdeq") || is(option, "ifdne")) throw Lack(kSyntaxError);
+  if (is(option, "ifdeq") || is(option, "ifdne")) throw Overrun(kSyntaxError);
   return std::nullopt;
 }
 
@@ -215,7 +215,7 @@ void length(Args /*args*/, Cell& cell, Reply& reply) {
 }
 
 void overwrite(Cell& cell, uint64_t offset, Bytes patch) {
-  if (offset + patch.size() > TESSERA_MAX_VALUE_BYTES) throw Lack(kValueTooLarge);
+  if (offset + patch.size() > TESSERA_MAX_VALUE_BYTES) throw Overrun(kValueTooLarge);
   std::string value(std::max(cell.value().size(), offset + patch.size()), '\0');
   cell.value().copy(value.data(), cell.value().size());
   patch.copy(value.data() + offset, patch.size());

@@ -152,7 +152,7 @@ bool Batch::make_blind(std::span<tessera_request> steps) const {
       const uint32_t earlier = std::exchange(step, Request::get(keys[i])).op;
       try {
         if (!command->blind(args.from(i * stride, stride), now_ms, step)) return false;
-      } catch (const Refusal&) {
+      } catch (const CommandError&) {
         return false;  // The command meets it again when it runs, and replies.
       }
       // Neither a put nor a delete does the work of both.
@@ -171,15 +171,18 @@ tessera_action Batch::transact(void* self, tessera_item* const* items, size_t co
   return static_cast<Batch*>(self)->run({items, count});
 }
 
+// The one place that turns what commands throw into outcomes. A Refusal has become its command's reply.
 tessera_action Batch::run(Cells::Items items) {
-  const auto give_up = [&](uint32_t status, const Overrun& overrun) {
+  // If the caller is told that nothing has changed, a sending that was held up must not do better.
+  const tessera_action unchanged = writes() ? TESSERA_DECLINE : TESSERA_KEEP;
+  const auto give_up = [&](uint32_t status, const CommandError& error) {
     gave_up_ = status;
     changed_key_.reset();
     if (!is_on_one_cell()) session_->batch_time_ms.reset();
     cells_.release();
     drop_replies();
-    replies_ = overrun.what();
-    return TESSERA_KEEP;
+    replies_ = error.what();
+    return status == TESSERA_INVALID ? unchanged : TESSERA_KEEP;
   };
   gave_up_ = TESSERA_OK;
   changed_key_.reset();
@@ -199,12 +202,12 @@ tessera_action Batch::run(Cells::Items items) {
     if (pops_for_nobody()) throw Overrun(kPopAfterClose);
   } catch (const Shortage& shortage) {
     return give_up(TESSERA_UNAVAILABLE, shortage);
+  } catch (const NotYet& not_yet) {
+    return give_up(TESSERA_BUSY, not_yet);
   } catch (const Overrun& overrun) {
     return give_up(TESSERA_INVALID, overrun);
   }
-  if (changed_key_) return TESSERA_WRITE;
-  // The caller is told that nothing has changed, so a sending that was held up must not do better.
-  return writes() && !cells_.is_undecided() ? TESSERA_DECLINE : TESSERA_KEEP;
+  return changed_key_ ? TESSERA_WRITE : unchanged;
 }
 
 bool Batch::has_lost_watch(Cells::Items items) const {
@@ -243,10 +246,16 @@ void Batch::run_commands(Cells::Items items) {
   session_->batch_time_ms = items.empty() ? session_->now_ms() : items[0]->latest_ms;
   session_->batch_posts = &posts_;
   session_->interpreter.renew_budget();
+  bool has_missed = false;
   for (const auto& [call, keys] : footprint_.parts()) {
-    apply_whole(call, cells_, *session_, reply);
+    try {
+      apply_whole(call, cells_, *session_, reply);
+    } catch (const collection::Miss&) {
+      has_missed = true;  // The others go on, so that one fetch brings the pages of them all.
+    }
     check_limits();
   }
+  if (has_missed) throw collection::Miss();
   session_->batch_time_ms.reset();
 }
 

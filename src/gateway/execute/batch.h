@@ -53,8 +53,6 @@ class Batch {
   bool lacked_pages() const { return lacked_pages_; }
   // Runs a read on its one key, only so that the pages which it misses are fetched.
   void rehearse(tessera_item& item);
-  // Whether the store cannot take its keys together, whatever its commands do with them.
-  bool is_unfit() const { return status_ == TESSERA_INVALID && gave_up_ == TESSERA_OK; }
   // Whether no transaction could hold its command's keys, and the command does as well on each by itself.
   bool may_go_key_by_key() const;
   Bytes replies() const { return replies_; }

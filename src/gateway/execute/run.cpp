@@ -51,7 +51,7 @@ const Command* command_for_run(const Envelope& envelope) {
   try {
     const Command& command = resolve(envelope, false);
     return command.on_keys() && !blocks(command) ? &command : nullptr;
-  } catch (const Refusal&) {
+  } catch (const CommandError&) {
     return nullptr;
   }
 }

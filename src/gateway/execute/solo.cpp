@@ -53,8 +53,12 @@ bool Solo::send(tessera_request request, Waiter& waiter, const Footprint* footpr
 void Solo::weigh() {
   size_t bytes = weighed_bytes_;
   for (const Footprint::Part& part : batch_.footprint().parts()) bytes += part.call.args.total_bytes();
-  if (bytes > Batch::kMaxTransactionBytes)
+  if (bytes > Batch::kMaxTransactionBytes) {
+    // Only the store knows whether the id has been spent, and can bar it. The batch keeps the limit as it
+    // runs.
+    if (!batch_.footprint().request_id().empty()) return submit();
     return finish({.status = TESSERA_INVALID, .message = Batch::kTooLarge});
+  }
   const size_t until = std::min(batch_.key_count(), 2 * asked_keys_ + kFirstKeysToWeigh);
   if (asked_keys_ == until) return submit();
   for (; asked_keys_ < until; ++asked_keys_) {

@@ -13,7 +13,7 @@ constexpr size_t kCountsAtOnce = 64;
 void check_names(Args names) {
   for (size_t i = 0; i < names.size(); ++i) {
     if (names[i].size() > TESSERA_MAX_KEY_BYTES)
-      throw Lack("ERR a channel or a pattern may have at most 1024 bytes");
+      throw Overrun("ERR a channel or a pattern may have at most 1024 bytes");
   }
 }
 
@@ -25,7 +25,8 @@ void check_rights(Args names, bool are_patterns, const Rights& rights) {
 Post checked_post(uint32_t kind, Args args, const Rights& rights) {
   check_names(args.from(0, 1));
   rights.check_channel(args[0], true);
-  if (args[1].size() > TESSERA_MAX_MESSAGE_BYTES) throw Lack("ERR a message may have at most 4000000 bytes");
+  if (args[1].size() > TESSERA_MAX_MESSAGE_BYTES)
+    throw Overrun("ERR a message may have at most 4000000 bytes");
   return {kind, std::string(args[0]), std::string(args[1])};
 }
 

@@ -18,7 +18,7 @@ struct Post {
 
 class Posts {
  public:
-  // Throws an Overrun if they would pass their limit, or the gateway's memory.
+  // Throws if they would pass their limit, or the gateway's memory.
   void add(Post post, Account& account) {
     const size_t bytes = charge_.bytes() + post.held_bytes();
     if (bytes > kMostBytes) throw Overrun("ERR a transaction or a script may publish at most 16 MiB");

@@ -101,7 +101,7 @@ void Interpreter::in_sandbox(const std::function<void(lua_State*)>& function) {
   try {
     if (is_new) sandbox_->run([this](lua_State* state) { open(state); }, budget_);
     sandbox_->run(function, budget_);
-  } catch (const Overrun&) {
+  } catch (const CommandError&) {
     trim();
     throw;
   }
@@ -164,8 +164,6 @@ void Interpreter::answer_call(lua_State* state) {
   Reply reply(answer_, protocol_, Sandbox::kMaxBytes, &answer_charge_);
   try {
     run_command(state, reply);
-  } catch (const Lack& lack) {
-    throw Overrun(lack.what());
   } catch (const Refusal& refusal) {
     reply.error(refusal.what());
   }
@@ -202,7 +200,7 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
   const KeyList keys = command.keys_in(args);
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!invocation_->keys.contains(keys[i]))
-      throw Lack("ERR a script may use only the keys that it is given in KEYS, and nothing was applied");
+      throw Overrun("ERR a script may use only the keys that it is given in KEYS, and nothing was applied");
   }
   Cells& cells = invocation_->cells;
   run_whole({&command, args}, cells, invocation_->session, reply);

@@ -43,13 +43,13 @@ class Sandbox {
   bool stopped() const { return stopped_; }
 
   // Runs code that the signal's handler must not jump out of, such as any that allocates. It must end, or
-  // call leave_if_stopped(), soon. An Overrun that it throws ends the script.
+  // call leave_if_stopped(), soon. A CommandError that it throws ends the script.
   template <typename Function>
   void shield(const Function& function) {
     const bool was_shielded = shielded_.exchange(true);
     try {
       function();
-    } catch (const Overrun&) {
+    } catch (const CommandError&) {
       overrun_ = std::current_exception();
       stopped_ = true;
     }

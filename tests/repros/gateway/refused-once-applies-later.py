@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Once a sending with ONCE has been told that it changed nothing, no other sending with that id applies.
 
 A gateway stalls with an order unread. The game repeats the order through another, and gets an ERR that says

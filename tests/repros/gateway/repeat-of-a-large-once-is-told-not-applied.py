@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A repeat of an applied ONCE answers REPEATED, and never an error that says that it was not applied.
 
 A game pays for an order and stores its 100 new items of 45 KB in one MULTI with ONCE. Its connection breaks

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Pipelined commands that are each within the limits are all applied, as they are when sent one at a time.
 
 There is no fault and no MULTI. A job drops three old days from a leaderboard, with one ZREMRANGEBYSCORE of

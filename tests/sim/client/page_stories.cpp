@@ -364,7 +364,7 @@ void a_sweep_meets_the_pages_of_a_rename(Stage& stage) {
     large.levels[0].bytes += kMiB;
     try {
       head = collection::Entries(TESSERA_SORTED_SET, large.encode(), {&pages, "board"}).copy_to("moved");
-    } catch (const Refusal&) {
+    } catch (const Overrun&) {
       return TESSERA_KEEP;
     }
     *items[1] = {
