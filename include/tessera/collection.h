@@ -38,8 +38,9 @@ typedef struct tessera_element {
 /* Takes the next element off a result's `value`, into which it points. Returns 0 if there is none. */
 TESSERA_API int tessera_next_element(tessera_bytes* reply, tessera_element* element);
 
-/* Only Tessera's own programs use it. */
+/* Only Tessera's own programs use these. */
 TESSERA_API void* tessera_reserved_page_cache(tessera_client* client);
+TESSERA_API int tessera_reserved_archives(tessera_client* client, tessera_bytes key);
 
 #ifdef __cplusplus
 }

@@ -50,6 +50,8 @@ class Store {
   Task<> sweep_pages(std::string name, SuspectLevels& levels);
   const char* last_error() const;
   Sharding sharding() const;
+  // By the view that it has of the key's shard, which may be old.
+  bool archives(Bytes key);
 
   // Returns finished results, and frees those of the previous call.
   size_t take(std::span<tessera_result> results);

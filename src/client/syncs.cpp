@@ -136,8 +136,7 @@ Task<> Syncs::watch(Line& line, ShardId number) {
 std::optional<Cause> Syncs::judge(Waiter& waiter, const View& view, const PassWords& words) {
   const Request& request = waiter.sync->request;
   const Archiving& archiving = view.spec.archiving;
-  const bool names_no_key = request.all_shards && request.key.empty();
-  const bool is_kept = names_no_key ? !archiving.archivers.empty() : archiving.keeps(request.key);
+  const bool is_kept = request.names_no_key ? !archiving.archivers.empty() : archiving.keeps(request.key);
   if (!is_kept && !waiter.sync->has_looked_further) return kNotKept;
   if (losses_.has_lost_since(request.since) && !TESSERA_MUTANT(sync_ignores_losses)) return kMayBeLost;
   if (waiter.need == Need::kNoLoss) return Cause{};

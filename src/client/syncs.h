@@ -22,6 +22,7 @@ class Syncs {
     Time deadline;
     uint64_t since = 0;  // A loss mark from before the writes that it is about.
     bool all_shards = false;
+    bool names_no_key = false;
     bool only_answered = false;  // It leaves out this client's writes that are still under way.
     Errand* errand = nullptr;    // It ends this, and has no result.
   };

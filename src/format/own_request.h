@@ -7,7 +7,11 @@
 // - a request that ends as TESSERA_INVALID declines its request id
 // - a put's `delta` is its value's type
 // - a transaction with a `delta` is brief, and has so many ms to prepare (client/transaction/brief.h)
+// - the empty key of a sync of all shards is a key like any other
 // - a scan with values gives the heads, and its result's `value` has a byte for each entry's type
+//
+// tessera_reserved_archives() says whether a key is archived, as far as a client without an I/O thread has
+// heard.
 #pragma once
 
 #include "format/hidden_key.h"

@@ -47,6 +47,7 @@ struct tessera_client {
   virtual tessera_stats stats() const = 0;
   virtual int64_t time_ms() = 0;
   virtual tessera::collection::PageCache* page_cache() const { return nullptr; }
+  virtual bool archives(tessera::Bytes /*key*/) { return false; }
 
   tessera::library::LastError error;
   uint64_t forks_at_open = 0;

@@ -11,6 +11,9 @@ tessera_op tessera_command_op(tessera_bytes name) {
 }
 
 void* tessera_reserved_page_cache(tessera_client* client) { return client->page_cache(); }
+int tessera_reserved_archives(tessera_client* client, tessera_bytes key) {
+  return client->archives({key.data, key.size}) ? 1 : 0;
+}
 
 size_t tessera_pack_words(const tessera_bytes* words, size_t count, char* packed, size_t capacity) {
   return collection::pack_words({words, count}, {packed, capacity});

@@ -87,6 +87,7 @@ class Driver {
   Tickets& keep_results(uint64_t room) noexcept;
 
   collection::PageCache* page_cache() const { return settings_.page_cache.get(); }
+  bool archives(Bytes key) { return store_ && !broken_ && store_->archives(key); }
   tessera_stats stats() const;
   int64_t time_ms() { return (now().time_since_epoch() + time_ahead()) / 1ms; }
   Duration time_ahead();

@@ -29,6 +29,7 @@
 
 #include "base/random.h"
 #include "collection/page.h"
+#include "format/own_request.h"
 #include "gateway/in_process.h"
 #include "net/descriptor.h"
 #include "tessera/tessera.hpp"
@@ -154,7 +155,7 @@ struct Data {
   tessera_result sync(const Pending& pending) const {
     tessera_result result{.tag = pending.request.tag, .counter = 1, .message = "as scripted"};
     const uint64_t mark = pending.request.cursor == UINT64_MAX ? 1 : pending.request.cursor;
-    if (!pending.key.empty() && !pending.touches("item:")) {
+    if (tessera::is_own(pending.request) && !pending.touches("item:")) {
       result.status = TESSERA_INVALID;
     } else if (mark < loss_mark) {
       result.status = TESSERA_UNKNOWN;
@@ -469,6 +470,9 @@ size_t tessera_flush(tessera_client* client, int64_t /*timeout_us*/) { return cl
 void* tessera_reserved_page_cache(tessera_client* /*client*/) {
   thread_local tessera::collection::PageCache cache(0);
   return &cache;
+}
+int tessera_reserved_archives(tessera_client* /*client*/, tessera_bytes key) {
+  return std::string_view(key.data, key.size).starts_with("item:") ? 1 : 0;
 }
 int tessera_fd(const tessera_client* client) { return client->never_readable.get(); }
 const char* tessera_last_error(const tessera_client* /*client*/) { return "busy"; }

@@ -252,10 +252,9 @@ Task<> await_disks(uint32_t timeout_ms, Session& session, Reply& reply) {
   tessera_request request = session.ledger.sync_request();
   request.timeout_ms = timeout_ms;
   const tessera_result result = co_await session.channel.ask(request);
-  session.ledger.finish_sync(result);
-  if (result.status == TESSERA_INVALID)
+  if (!session.ledger.finish_sync(result))
     co_return reply.error(
-        "ERR WAITAOF cannot be used, because the last key that was written is not archived, or no key is");
+        "ERR WAITAOF cannot be used, because a key that was written is not archived, or no key is");
   if (result.cursor != 0) {
     co_return reply.error(
         "UNKNOWN a loss has been accepted that may have undone the writes; repeat them all, or repeat yours "

@@ -1,6 +1,7 @@
 #include "gateway/execute/ledger.h"
 
 #include "base/check.h"
+#include "format/own_request.h"
 
 namespace tessera::gateway {
 namespace {
@@ -85,6 +86,9 @@ Ledger::Admission Ledger::admit(const tessera_request& read, Time first_tried_at
 void Ledger::finish(const Footprint& footprint, const Ending& ending) {
   // Its other keys may be outside the archive although this one is in it, or the other way round.
   if (ending.changed_key) last_written_ = *ending.changed_key;
+  // The keys that change together are all archived, or none is.
+  if (const std::optional<Bytes> first = footprint.first_written_key(); first && ending.status == TESSERA_OK)
+    unarchived_.note_write(ending.changed_key.value_or(*first));
   if (ending.status == TESSERA_UNKNOWN) {
     forget_settled_keys();
     footprint.for_each_written_key([&](Bytes key) {
@@ -162,12 +166,17 @@ bool Ledger::may_repeat_in_vain(const Footprint& footprint) const {
 }
 
 tessera_request Ledger::sync_request() const {
-  return {.op = TESSERA_SYNC, .key = c_bytes(last_written_), .cursor = unsynced_.loss_mark(), .count = 1};
+  tessera_request request{.op = TESSERA_SYNC, .cursor = unsynced_.loss_mark(), .count = 1};
+  if (!last_written_) return request;
+  request.key = c_bytes(*last_written_);
+  return allow_hidden(request);
 }
 
-void Ledger::finish_sync(const tessera_result& result) {
+bool Ledger::finish_sync(const tessera_result& result) {
   if (result.status == TESSERA_OK) unsynced_.note_synced();
   if (result.cursor != 0) unsynced_.note_told(result.cursor);
+  // A loss is told first.
+  return result.cursor != 0 || (!unarchived_.take() && result.status != TESSERA_INVALID);
 }
 
 }  // namespace tessera::gateway

@@ -3,7 +3,7 @@
 //
 //   - A write that its client may have given up on goes before later commands on its keys.
 //   - After an unknown outcome, commands on the write's keys wait until it can no longer be applied.
-//   - A WAITAOF confirms no write that a loss may have undone.
+//   - A WAITAOF confirms no write that is not archived, or that a loss may have undone.
 //
 // It has no socket. The connection tells it what the client seems to be doing.
 #pragma once
@@ -12,6 +12,7 @@
 
 #include "gateway/command/footprint.h"
 #include "gateway/execute/turn.h"
+#include "gateway/execute/unarchived.h"
 #include "gateway/execute/unsynced.h"
 
 namespace tessera::gateway {
@@ -106,7 +107,8 @@ class Ledger {
   bool may_repeat_in_vain(const Footprint& footprint) const;
   // It waits until the connection's writes are on disk.
   tessera_request sync_request() const;
-  void finish_sync(const tessera_result& result);
+  // Returns false if it must fail because a write is not archived.
+  bool finish_sync(const tessera_result& result);
 
   size_t held_bytes() const { return turn_.held_bytes() + std::span(keys_).size_bytes(); }
 
@@ -129,7 +131,8 @@ class Ledger {
   List<Flight> flights_;
   std::set<UnsettledKeys::Key> unsettled_keys_;
   Unsynced unsynced_;
-  std::string last_written_;
+  Unarchived unarchived_{backend_};
+  std::optional<std::string> last_written_;
 };
 
 }  // namespace tessera::gateway

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """WAITAOF gets an error if the last written key is not archived, also if that is the empty key.
 
 A power cut follows. In the control the key has one byte.

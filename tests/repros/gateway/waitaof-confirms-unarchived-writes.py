@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """WAITAOF answers 1 only if all of the connection's earlier writes are on disk, as on Redis.
 
 Items: L42, P100 and P120. A purchase writes a receipt, which is not archived, and then the item, which is.
