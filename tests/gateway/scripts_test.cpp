@@ -275,6 +275,18 @@ TEST(ScriptsInLittleMemory, NoneCatchesAShortage) {
   EXPECT_EQ(gateway.connect()("GET a"), kNull);
 }
 
+TEST_F(Scripts, ACallTakesAsManyWordsAsLuaUnpacks) {
+  std::vector<std::string> words{"EVAL", "return redis.call('rpush', KEYS[1], unpack(ARGV))", "1", "jobs"};
+  words.resize(words.size() + 7997, "job");
+  EXPECT_EQ(redis.call(words), integer(7997));
+}
+
+TEST_F(Scripts, AReadOnlyOneCannotPublish) {
+  const std::string call = "return redis.call('publish', 'news', 'x')";
+  EXPECT_THAT(redis.call({"EVAL_RO", call, "0"}), is_error("ERR Write commands"));
+  EXPECT_THAT(redis.call({"EVAL", "#!lua flags=no-writes\n" + call, "0"}), is_error("ERR Write commands"));
+}
+
 TEST_F(Scripts, GarbageDoesNotPassTheLimit) {
   EXPECT_EQ(
       eval("local text = ('x'):rep(1e3):rep(4e3); for i = 1, 20 do text = text .. 'y' end; return #text"),

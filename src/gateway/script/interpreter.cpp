@@ -3,6 +3,7 @@
 #include <random>
 #include <sstream>
 
+#include "gateway/pubsub/commands.h"
 #include "gateway/script/cache.h"
 #include "gateway/script/globals.h"
 #include "gateway/script/standard.h"
@@ -152,6 +153,7 @@ template <bool Raise>
 int Interpreter::call(lua_State* state) {
   auto& self = context_of<Interpreter>(state);
   self.sandbox_->shield([&] { self.answer_call(state); });
+  lua_settop(state, 0);  // The arguments may have left no room for the reply.
   Bytes rest = self.answer_;
   push_reply(state, rest);
   return Raise && self.answer_[0] == '-' ? lua_error(state) : 1;
@@ -193,7 +195,7 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
   if (command.has(Command::kNoScript) || (!command.on_keys() && !command.has(Command::kQueueable))) {
     throw script_ended("This command is not allowed from script");
   }
-  if (read_only_ && command.has(Command::kWrites)) {
+  if (read_only_ && (command.has(Command::kWrites) || publishes(command))) {
     throw Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   const Args args = words.view().from(1);

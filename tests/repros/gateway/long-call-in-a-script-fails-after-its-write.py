@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A script may give a command as many words as Lua can unpack, and a call that raises an error has changed
 nothing.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A read-only script cannot publish, as on Redis, which counts PUBLISH as a write there.
 
 The gateway lets both EVAL_RO and a script with the flag no-writes publish, for every user who is not
