@@ -47,9 +47,8 @@ constexpr unsigned kStuckSeconds = 60;
 constexpr unsigned kStuckAtEndSeconds = 10;
 
 // The library counts the age of a request with an id only from when it takes it. See format/id_life.h.
-constexpr Duration kLongestWaitWithId = 1min;
 constexpr Bytes kOutwaitedId =
-    "UNAVAILABLE not applied: it has waited in the gateway for over a minute, and could outlast its id";
+    "UNAVAILABLE not applied: it may have waited in the gateway for over a minute, and could outlast its id";
 
 constexpr Bytes kShed =
     "-UNAVAILABLE not applied: an earlier command failed, too many were waiting, or the gateway is "
@@ -86,7 +85,10 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       close_watch_(shared.closes, socket.get(), id),
       socket_(std::in_place, loop, std::move(socket), shared.settings.tls.get(),
               static_cast<StreamEvents&>(*this), close_watch_),
-      guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
+      guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {
+  // Nothing has been sent, so this is when the kernel made the connection, however late it was accepted.
+  arrivals_.note_empty(now() - socket_->state().since_sent);
+}
 
 // Writes may be waiting for a close that it has not read.
 Connection::~Connection() { close_watch_.forget(); }
@@ -183,9 +185,16 @@ void Connection::on_readable() {
     client_waits_ = true;
   }
   socket_drained_ = received.bytes < room.size() && !socket_->was_cut_short();
+  arrivals_.note_read(received.bytes);
+  look_if_drained();
   if (!socket_drained_ && session_.authenticated) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
   if (received.error != StreamError::kNone) on_end_of_input();
   wake_.soon();
+}
+
+void Connection::look_if_drained() {
+  const Time at = now();
+  if (socket_ && arrivals_.wants_a_look(at) && socket_->state().unread_bytes == 0) arrivals_.note_empty(at);
 }
 
 // A client that has gone may have sent its commands again, or newer ones, so no more of these may start. One
@@ -346,6 +355,7 @@ void Connection::start_commands() {
       is_next_ = !refusing && !blocked;
       break;
     }
+    if (step.kind == Parser::Kind::kRefused) note_dropped(parser_.args(in_.bytes()));
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     run_.note_taken();
     pass(step.bytes);
@@ -457,8 +467,8 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one",
                   envelope);
   }
-  // Only the kernel knows how long a command has lain here, because this process may have been frozen.
-  if (envelope.id && socket_->since_received() > kLongestWaitWithId) return refuse(kOutwaitedId, envelope);
+  if (const char* refusal = window_.refusal(command, words.from(1))) return refuse(refusal, envelope);
+  if (envelope.id && !arrivals_.are_recent(in_.size(), now())) return refuse(kOutwaitedId, envelope);
   session_.starting = guard_.sending_of(&command, envelope);
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.
@@ -497,9 +507,8 @@ bool Connection::start(const Command& command, const Envelope& envelope) {
       throw Shortage();
     }
     if (queued) {
-      session_.multi.queue(command, args);
+      session_.multi.queue(command, args, lone_reply_);
       guard_.note_queued(command, args);
-      lone_reply_.status("QUEUED");
     } else if (blocks(command)) {
       jobs_.spawn(run_job(session_.blocker.pop(command, args)));
     } else if (command.is_script()) {
@@ -545,6 +554,12 @@ void Connection::note_refused(Bytes error, const Envelope& envelope) {
     if (subscribes(*valid)) session_.subscriptions.cut_off();
   }
   session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
+}
+
+// The words are the first of a command that is skipped unread.
+void Connection::note_dropped(Args words) {
+  const Command* command = words.empty() ? nullptr : find_command(words[0]);
+  if (command != nullptr && command->on_refused != nullptr) command->on_refused(words.from(1), session_);
 }
 
 bool Connection::refuse(Bytes error, const Envelope& envelope) {
@@ -611,6 +626,7 @@ void Connection::control_reading() {
 }
 
 void Connection::tend() {
+  look_if_drained();
   // The kernel takes more replies only when megabytes have gone, so a slow reader shows only in its queues.
   const bool unread = socket_ && (!out_.empty() || socket_->withholds() || ended_at_ || doubted_at_);
   if (unread) {

@@ -1,6 +1,7 @@
 // One client's socket: it reads commands, starts them when they may start, and sends the replies.
 #pragma once
 
+#include "gateway/arrivals.h"
 #include "gateway/client_socket.h"
 #include "gateway/execute/run.h"
 #include "gateway/execute/window.h"
@@ -60,6 +61,7 @@ class Connection final : StreamEvents, Guarded {
   bool start_publish(const Command& command, const Envelope& envelope);
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, const Envelope& envelope = {});
+  void note_dropped(Args words);
   void note_refused(Bytes error, const Envelope& envelope);
   bool shed(const Parser::Step& step);
   Envelope envelope_of(const Parser::Step& step) const;
@@ -76,6 +78,7 @@ class Connection final : StreamEvents, Guarded {
   }
   bool output_full() const;
   void send();
+  void look_if_drained();
   void on_end_of_input();
   void check_client();
   bool in_doubt_of_client() const;
@@ -102,6 +105,7 @@ class Connection final : StreamEvents, Guarded {
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
   Buffer in_{session_.memory};
+  Arrivals arrivals_;
   Ledger& ledger_ = session_.ledger;
   Output& out_ = session_.output;
   Charge held_{session_.memory};  // For all that has no charge of its own.

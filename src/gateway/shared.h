@@ -32,8 +32,8 @@ struct Settings {
   uint32_t timeout_ms = 2000;
   // Lets a connection's commands on different keys overtake each other, which makes pipelined SETs of small
   // values two to three times as fast. It is off because a program that relies on Redis's order would fail
-  // rarely and silently. Turn it on for bulk loads, and for programs that were written for Redis Cluster. See
-  // journal/gateway-order.md.
+  // rarely and silently. It also lets an MSET go key by key. Turn it on for bulk loads, and for programs that
+  // were written for Redis Cluster. See journal/gateway-order.md.
   bool unordered = false;
   // Lets FLUSHALL and FLUSHDB run. It is off because a framework that clears its cache would delete every
   // other program's keys too. Turn it on for a cluster of tests or of caches. See

@@ -14,6 +14,8 @@ constexpr Duration kBetweenProbes = 250ms;
 constexpr Duration kTrimInterval = 10ms;
 // A thread that slept for longer could not tell that from being held up.
 constexpr Duration kLongestTurn = 20ms;
+// Any failover ends well within this.
+constexpr Duration kLongestSettling = 20s;
 
 }  // namespace
 
@@ -88,6 +90,9 @@ void Worker::run(Client client) {
         next_trim = now + kTrimInterval;
       }
     }
+    // Only this client can settle its unknown writes, and the next gateway's readers would not wait for them.
+    for (const Time end = now + kLongestSettling; backend.is_settling() && loop_.now() < end;)
+      loop_.turn(kLongestTurn);
     shared_.unsettled.leave();
     backend_ = nullptr;
   }

@@ -54,10 +54,10 @@ TEST_F(Abandoned, WritesThatHaveNotBegunGoBeforeLaterReads) {
   EXPECT_EQ(reader("GET stuck:a"), seen);
 }
 
-TEST_F(Abandoned, AnMsetThatGoesKeyByKeyUndoesNoLaterWrite) {
-  std::string command = "MSET";
-  for (int i = 0; i < 300; ++i) command += (i == 0 ? " held:" : " b") + std::to_string(i) + " 1";
-  abandon(command + " a 1\r\n");
+TEST_F(Abandoned, ADelThatGoesKeyByKeyUndoesNoLaterWrite) {
+  std::string command = "DEL";
+  for (int i = 0; i < 300; ++i) command += (i == 0 ? " held:" : " b") + std::to_string(i);
+  abandon(command + " a\r\n");
   expect_a_later_write_to_stay("a");
 }
 
@@ -186,11 +186,11 @@ TEST_F(UnseenClose, AnExecThatIsStuckOnAKeyThatItReadsGivesWay) {
   EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
-TEST_F(UnseenClose, ALongMsetLetsGoOfTheKeysThatItHasWritten) {
-  time_out_on("MSET a 1 held:b 1" + repeat(" c 1", 300));
+TEST_F(UnseenClose, ALongDelLetsGoOfTheKeysThatItHasWritten) {
+  time_out_on("DEL a held:b" + repeat(" c", 300));
   EXPECT_EQ(later("SET a 100"), kOk);
   release_the_store();
-  EXPECT_EQ(first.reply(), kOk);
+  EXPECT_EQ(first.reply(), integer(0));
   EXPECT_EQ(later("GET a"), bulk("100"));
 }
 
@@ -215,7 +215,7 @@ TEST_F(UnseenClose, ALaterWriteWaitsForAThreadThatHasYetToReadTheFirst) {
 }
 
 TEST_F(UnseenClose, AWaitingWriteKeepsItsTurnWhenTheNextCommandIsReadLate) {
-  time_out_on("MSET last:b 1" + repeat(" c 1", 300) + " a 1");
+  time_out_on("DEL last:b" + repeat(" c", 300) + " a");
   first.close_own_side();
   later.send("SET a 100\r\n");
   EXPECT_EQ(beside_later("SET d 1"), kOk);
@@ -227,7 +227,7 @@ TEST_F(UnseenClose, AWaitingWriteKeepsItsTurnWhenTheNextCommandIsReadLate) {
   EXPECT_EQ(beside_later.reply(), integer(0));
   let_the_first_thread_run();
   EXPECT_EQ(beside_later("SET release-last 1"), kOk);
-  EXPECT_EQ(first.reply(), kOk);
+  EXPECT_EQ(first.reply(), integer(0));
   EXPECT_EQ(later.reply(), kOk);
   EXPECT_EQ(beside_later("GET a"), bulk("100"));
 }

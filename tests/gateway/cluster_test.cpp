@@ -50,6 +50,13 @@ TEST_F(GatewayOnCluster, WaitsForTheArchivers) {
             0);
   for (int item = 0; item < 20; ++item) redis("SET item:" + std::to_string(item) + " sword");
   ASSERT_TRUE(support::eventually([&] { return redis("WAITAOF 1 1 0") == "*2\r\n:1\r\n:1\r\n"; }));
+  for (const std::string key : {"receipt", "''"}) {
+    redis("SET " + key + " paid");
+    redis("SET item:1 sword");
+    EXPECT_THAT(redis("WAITAOF 1 0 0"), HasSubstr("not archived")) << key;
+    redis("SET " + key + " paid");
+    for (int i = 0; i < 2; ++i) EXPECT_THAT(redis("WAITAOF 1 0 0"), HasSubstr("not archived")) << key;
+  }
   RawClient reconnected = connect();
   EXPECT_TRUE(support::eventually([&] { return reconnected("WAITAOF 1 0 0").starts_with("*2\r\n:1"); }));
   cluster.kill("archiver-1");
@@ -307,7 +314,7 @@ TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenManyConnectionsWalkTheKeys) {
   for (int i = 0; i < 16'000; ++i)
     mset.push_back(std::to_string(i) + std::string(i % 2 == 0 ? 1000 : 0, 'k'));
   const Process bounded(gateway_command() + Arguments{"--buffer-memory", std::to_string(kLimitMib) + "MiB",
-                                                      "--timeout-ms", "30000"});
+                                                      "--timeout-ms", "30000", "--unordered"});
   wait_until_it_says(bounded, "listening on");
   std::vector<RawClient> walkers;
   for (int i = 0; i < 300; ++i)

@@ -268,6 +268,49 @@ TEST_F(Commands, AFailedWatchStopsTheNextExecWhateverIsWatchedAfterIt) {
   EXPECT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
 }
 
+TEST_F(Commands, AWatchThatIsSkippedUnreadStopsTheNextExec) {
+  EXPECT_THAT(redis.call({"WATCH", "c", std::string(TESSERA_MAX_VALUE_BYTES + 1, 'k')}), is_error("ERR"));
+  for (const std::string line : {"MULTI", "INCR c"}) redis(line);
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
+}
+
+TEST_F(Commands, ARefusedMultiQueuesNothingAndCanBeSentAgain) {
+  for (const std::string restart : {"", "WATCH j"}) {
+    redis("WATCH k");
+    EXPECT_THAT(redis("ONCE id MULTI"), is_error("ERR"));
+    EXPECT_THAT(redis("INCR k"), is_error("ERR not applied"));
+    if (!restart.empty()) EXPECT_EQ(redis(restart), kOk);
+    EXPECT_EQ(redis("MULTI"), kOk);
+    redis("GETDEL k");
+    EXPECT_EQ(redis("EXEC"), "*1\r\n$-1\r\n");
+  }
+  for (const std::string line : {"WATCH k", "SET k 1", "ONCE id MULTI", "MULTI", "INCR k"}) redis(line);
+  EXPECT_EQ(redis("EXEC"), "*-1\r\n");
+  for (const std::string line : {"MULTI", "INCR k", "ONCE id MULTI", "MULTI", "INCR j"}) redis(line);
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
+}
+
+TEST_F(Commands, ASubscribersRefusedMultiOpensNothing) {
+  redis("SUBSCRIBE news");
+  EXPECT_THAT(redis("MULTI"), is_error("ERR"));
+  EXPECT_THAT(redis("UNSUBSCRIBE news"), testing::HasSubstr("unsubscribe"));
+  EXPECT_EQ(redis("SET k 1"), kOk);
+}
+
+TEST_F(Commands, AKeptWatchOutlastsTransactionsOnOtherKeys) {
+  const auto exec = [&](const std::string& line) {
+    for (const std::string& each : {std::string("MULTI"), line}) redis(each);
+    return redis("EXEC");
+  };
+  ASSERT_EQ(redis("WATCH gold"), kOk);
+  ASSERT_THAT(exec("MSET gold 40 full:a 1"), is_error("OOM"));
+  EXPECT_EQ(exec("INCR errors"), "*1\r\n:1\r\n");
+  EXPECT_THAT(exec("INCR full:errors"), is_error("OOM"));
+  gateway.connect()("SET gold 150");
+  EXPECT_EQ(exec("INCR errors"), "*1\r\n:2\r\n");
+  EXPECT_EQ(exec("SET gold 40"), "*-1\r\n");
+}
+
 TEST_F(Commands, AnExecThatFailsKeepsItsWatchForTheNextAttempt) {
   const InProcess failing({.timeout_ms = 50});
   RawClient buyer = failing.connect();

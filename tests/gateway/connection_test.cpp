@@ -164,7 +164,7 @@ TEST(Outcomes, AReadAfterARefusedResendWaitsForTheFirstSending) {
 }
 
 TEST(Outcomes, UnavailableMeansThatNothingChanged) {
-  const InProcess gateway({.timeout_ms = 50});
+  const InProcess gateway({.timeout_ms = 50, .unordered = true});
   RawClient redis = gateway.connect();
   for (const std::string line : {"GET down:a", "INCR down:a", "MGET k down:a", "MSET down:a 1 down:b 2",
                                  "DEL none down:a", "KEYS down:*"}) {

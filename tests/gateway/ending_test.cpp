@@ -2,6 +2,7 @@
 #include <future>
 
 #include "gateway/in_process.h"
+#include "gateway/unruly_store.h"
 #include "support/process.h"
 
 namespace tessera::gateway {
@@ -12,6 +13,11 @@ std::string on_slow_keys(const std::string& before, const std::string& after, in
   std::string text;
   for (int i = 0; i < count; ++i) text.append(before).append("slow:").append(std::to_string(i)).append(after);
   return text;
+}
+
+void store_slow_keys(int count) {
+  const InProcess loader({.timeout_ms = 60'000, .unordered = true});
+  ASSERT_EQ(loader.connect()("MSET" + on_slow_keys(" ", " v", count)), kOk);
 }
 
 TEST(Closing, AClientThatClosesItsSideStillGetsItsReplies) {
@@ -65,13 +71,14 @@ TEST(Closing, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
 
 TEST(Closing, AClosedConnectionFinishesItsCommandAndStartsNoOther) {
   const InProcess gateway;
+  store_slow_keys(2000);
   {
     RawClient redis = gateway.connect();
     redis("PING");
-    redis.send("MSET" + on_slow_keys(" ", " v", 2000) + "\r\nSET later 1\r\n");
+    redis.send("DEL" + on_slow_keys(" ", "", 2000) + "\r\nSET later 1\r\n");
   }
   ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 0; }));
-  EXPECT_EQ(gateway.connect()("DBSIZE"), integer(2000));
+  EXPECT_EQ(gateway.connect()("DBSIZE"), integer(0));
 }
 
 class Stopping : public testing::Test {
@@ -88,15 +95,16 @@ class Stopping : public testing::Test {
 };
 
 TEST_F(Stopping, AnswersWhatIsInFlightAndRefusesABacklogThatOutlastsTheTimeout) {
-  redis.send("MSET" + on_slow_keys(" ", " v", 1998) + " held:a v\r\nSET later 1\r\n");
-  ASSERT_TRUE(support::eventually([&] { return other.connect()("DBSIZE") != integer(0); }));
+  store_slow_keys(1998);
+  redis.send("DEL" + on_slow_keys(" ", "", 1998) + " held:a\r\nSET later 1\r\n");
+  ASSERT_TRUE(support::eventually([&] { return other.connect()("DBSIZE") != integer(1998); }));
   stop();
   EXPECT_EQ(stopped.wait_for(5s), std::future_status::timeout);
   other.connect()("SET release 1");
-  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), integer(1998));
   EXPECT_THAT(redis.reply(), is_error("UNAVAILABLE"));
   EXPECT_EQ(redis.reply(), "");
-  EXPECT_EQ(other.connect()("DBSIZE"), integer(2000));
+  EXPECT_EQ(other.connect()("KEYS *"), encode({"release"}));
 }
 
 TEST_F(Stopping, ServesABusyClientUntilItEndsTheConnectionBetweenTwoPipelines) {
@@ -170,10 +178,26 @@ TEST_F(Stopping, LetsAnExecThatHasFailedBeSentAgainUnderItsWatch) {
   EXPECT_EQ(buy(), "*-1\r\n");
 }
 
+TEST_F(Stopping, SettlesAnUnknownWriteFirst) {
+  store::stall_writes_of("late:gold");
+  redis.send("SET late:gold 40\r\n");
+  ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
+  store::release_writes();
+  ASSERT_THAT(redis.reply(), is_error("UNKNOWN"));
+  ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
+  store::stall_writes_of(std::nullopt);
+  redis.close_own_side();
+  stop();
+  EXPECT_EQ(stopped.wait_for(1s), std::future_status::timeout);
+  store::release_writes();
+  stopped.wait();
+  EXPECT_EQ(other.connect()("GET late:gold"), bulk("40"));
+}
+
 TEST_F(Stopping, FinishesAFlush) {
-  ASSERT_EQ(redis("MSET" + on_slow_keys(" ", " v", 1000)), kOk);
+  store_slow_keys(1000);
   redis.send("FLUSHALL\r\n");
-  wait_for_commands(*gateway, 2);
+  wait_for_commands(*gateway, 1);
   stop();
   EXPECT_EQ(redis.reply(), kOk);
   EXPECT_EQ(other.connect()("DBSIZE"), integer(0));

@@ -51,10 +51,10 @@ std::vector<Example> examples() {
       {{"INCRBYFLOAT $a 0.5"}, "a", kRefused},
       {{"MSET $a 1"}, "a"},
       {{"MSET $a 1 $x 1 $a 2"}, "ax"},
-      {{"MSET $a 1" + repeat(" $filler 1", TESSERA_MAX_TRANSACTION_KEYS) + " $x 1"}, "ax"},
       {{"MSETNX $x 1"}, "x", kRefused},
       {{"DEL $a"}, "a", kRefused},
       {{"DEL $a $b"}, "ab", kRefused},
+      {{"DEL $a" + repeat(" $filler", TESSERA_MAX_TRANSACTION_KEYS) + " $b"}, "ab", kRefused},
       {{"UNLINK $a $b"}, "ab", kRefused},
       {{"EXPIRE $b 1000"}, "b"},
       {{"PEXPIRE $b 1000000"}, "b"},
@@ -335,6 +335,7 @@ TEST(EveryCommand, IsWhatTheNextWaitaofWaitsFor) {
     Trial trial(example);
     RawClient redis = trial.gateway.connect();
     EXPECT_EQ(redis("SET a-key-outside-the-archive 1"), kOk);
+    EXPECT_EQ(redis("DEL a-key-outside-the-archive"), integer(1));  // A flush would write it too.
     EXPECT_THAT(redis("WAITAOF 1 0 0"), is_error("ERR WAITAOF cannot"));
     trial.run(redis);
     EXPECT_TRUE(is_confirmed(redis));

@@ -46,15 +46,38 @@ TEST_F(OnSeveralKeys, AFailureChangesNone) {
 }
 
 TEST_F(OnSeveralKeys, WhatNoTransactionCanHoldGoesKeyByKeyInItsPlace) {
-  redis.send("MSET a 1 apart:b 2\r\nMGET a apart:b\r\nDEL a apart:b c\r\nGET a\r\n");
-  for (const std::string& reply : {std::string(kOk), encode({"1", "2"}), integer(2), std::string(kNull)})
+  redis.send("SET a 1\r\nSET apart:b 2\r\nMGET a apart:b\r\nDEL a apart:b c\r\nGET a\r\n");
+  for (const std::string& reply :
+       {std::string(kOk), std::string(kOk), encode({"1", "2"}), integer(2), std::string(kNull)})
     EXPECT_EQ(redis.reply(), reply);
 }
 
-TEST_F(OnSeveralKeys, AWriteOfManyLargeValuesGoesKeyByKey) {
-  for (const std::string key : {"a", "b", "c"}) redis.call({"SET", key, std::string(3 * kMiB, 'x')});
-  EXPECT_THAT(redis("MSET a 1 b 1 c 1 full:d 1"), is_error("UNKNOWN the command may have changed some"));
-  EXPECT_EQ(redis("STRLEN a"), integer(1));
+TEST_F(AtOneInstant, AnMsetGoesKeyByKeyOnlyIfTheGatewayIsUnordered) {
+  const InProcess unordered({.timeout_ms = 60'000, .unordered = true});
+  const std::string large(3 * kMiB, 'x');
+  for (const std::string& mset :
+       {"MSET a 1" + numbered(" k", " v", 128) + "\r\n", std::string("MSET a 1 apart:b 2\r\n"),
+        std::string("MSET a 1 b 1 c 1 d 1\r\n"),
+        encode({"MSET", "a", "1", "x", large, "y", large, "z", large})}) {
+    for (const std::string key : {"b", "c", "d"}) redis.call({"SET", key, large});
+    redis.send(mset);
+    EXPECT_THAT(redis.reply(), testing::AllOf(is_error("ERR"), testing::HasSubstr("pipeline of SETs")));
+    EXPECT_EQ(redis("GET a"), kNull);
+    RawClient loader = unordered.connect();
+    loader.send(mset);
+    EXPECT_EQ(loader.reply(), kOk);
+    EXPECT_EQ(redis("GETDEL a"), bulk("1"));
+  }
+  for (const std::string key : {"b", "c", "d"}) redis.call({"SET", key, large});
+  EXPECT_THAT(unordered.connect()("MSET b 1 c 1 d 1 full:d 1"),
+              is_error("UNKNOWN the command may have changed some"));
+}
+
+TEST_F(AtOneInstant, AnMgetThatHasFailedFetchesNoMore) {
+  redis.call({"SET", "a", std::string(4 * kMiB, 'x')});
+  redis.send("MGET" + repeat(" a", 1000) + " held:b a\r\nMGET" + repeat(" c", 300) + "\r\n");
+  EXPECT_THAT(redis.reply(), is_error("ERR the reply would exceed"));
+  EXPECT_EQ(redis.reply(), "*300\r\n" + repeat(kNull, 300));
 }
 
 TEST_F(AtOneInstant, ATransactionsCommandsSeeEachOthersWrites) {
@@ -144,11 +167,11 @@ TEST_F(AtOneInstant, WhatMustBeAtomicNeverGoesKeyByKey) {
 TEST_F(AtOneInstant, NoAtomicWriteHasMoreThanEightMebibytes) {
   const std::string large(3 * kMiB, 'x');
   const auto is_too_large = is_error("ERR not applied: a write of several keys takes at most 8 MiB");
-  EXPECT_THAT(redis.call({"ONCE", "x", "MSET", "a", large, "b", large, "c", large}), is_too_large);
+  EXPECT_THAT(redis.call({"ONCE", "x", "MSETNX", "a", large, "b", large, "c", large}), is_too_large);
   EXPECT_THAT(redis("EVAL \"for _, k in ipairs(KEYS) do redis.call('setrange', k, 3e6, 1) end\" 3 a b c"),
               is_too_large);
   EXPECT_EQ(redis("DBSIZE"), integer(0));
-  EXPECT_EQ(redis.call({"MSET", "a", large, "b", large, "c", large}), kOk);
+  for (const std::string key : {"a", "b", "c"}) redis.call({"SET", key, large});
   EXPECT_THAT(last_reply({"MULTI", "SET a 1", "SET b 1", "SET c 1", "EXEC"}), is_too_large);
   EXPECT_EQ(redis("STRLEN a"), integer(large.size()));
 }
@@ -169,6 +192,17 @@ TEST_F(AtOneInstant, WaitaofGoesByAKeyThatHasChanged) {
   EXPECT_EQ(last_reply({script + "b item:a", "WAITAOF 1 0 0"}), "*2\r\n:1\r\n:0\r\n");
 }
 
+TEST_F(AtOneInstant, WaitaofFailsForAnyWriteSinceTheLastThatIsNotArchived) {
+  for (const std::string& write :
+       {std::string("SET receipt 1"), std::string("INCR ''"), std::string("COPY item:a receipt REPLACE"),
+        "MSET" + numbered(" k", " v", 128), "DEL" + numbered(" item:", "", 300) + " receipt"}) {
+    EXPECT_THAT(last_reply({write, "SET item:a 1", "WAITAOF 1 0 0"}), is_error("ERR WAITAOF cannot"))
+        << write;
+    EXPECT_EQ(last_reply({"SET item:a 1 NX", "WAITAOF 1 0 0"}), "*2\r\n:1\r\n:0\r\n") << write;
+  }
+  EXPECT_EQ(last_reply({"SET k0 w NX", "SET item:a 1", "WAITAOF 1 0 0"}), "*2\r\n:1\r\n:0\r\n");
+}
+
 TEST_F(GatewayOnCluster, CommandsOnSeveralKeysAnswerAsInRedis) {
   RawClient redis = connect();
   redis("SET b 0 EX 100");
@@ -180,11 +214,10 @@ TEST_F(GatewayOnCluster, CommandsOnSeveralKeysAnswerAsInRedis) {
   EXPECT_EQ(redis("DEL a b"), integer(0));
   EXPECT_EQ(redis("UNLINK empty empty"), integer(1));
   // A transaction has no room for a key's old and new values together.
-  for (const char filling : {'x', 'y'}) {
-    const std::string large(3 * kMiB, filling);
-    EXPECT_EQ(redis.call({"MSET", "a", "1", "b", large}), kOk);
-    EXPECT_TRUE(redis("MGET a b") == encode({"1", large}));
-  }
+  const std::string large(3 * kMiB, 'x');
+  EXPECT_EQ(redis.call({"MSET", "a", "1", "b", large}), kOk);
+  EXPECT_THAT(redis.call({"MSET", "a", "2", "b", std::string(3 * kMiB, 'y')}), is_error("ERR"));
+  EXPECT_TRUE(redis("MGET a b") == encode({"1", large}));
 }
 
 TEST_F(GatewayOnCluster, AnMgetNeverSeesHalfOfAnMset) {

@@ -157,9 +157,11 @@ TEST_F(GatewayOnCluster, AppliesNoRepeatThatItCannotConfirm) {
   auto& [scripted, busy, compares, waits_for_another] = shared;
   const std::string script = "return redis.call('INCR', KEYS[1])";
   ASSERT_EQ(scripted.call({"EVAL", script, "1", "gems:ann"}), ":1\r\n");
-  std::string many = "MSET";
-  for (size_t i = 0; i <= Unsynced::kMostWrites; ++i) many += " gems:" + std::to_string(i) + " 1";
-  ASSERT_EQ(busy(many), "+OK\r\n");
+  for (size_t i = 0; i <= Unsynced::kMostWrites;) {
+    std::string many = "MSET";
+    for (int pair = 0; pair < 100; ++pair) many += " gems:" + std::to_string(i++) + " 1";
+    ASSERT_EQ(busy(many), "+OK\r\n");
+  }
   ASSERT_EQ(busy("INCR gems:bo"), ":1\r\n");
   connect()("SET gems:cy 0");
   ASSERT_EQ(compares("SET gems:cy 100 IFEQ 0"), "+OK\r\n");

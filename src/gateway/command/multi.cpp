@@ -32,7 +32,7 @@ Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
   Multi multi = std::exchange(session.multi, {});
   if (multi.watch.left_over && !multi.watch.versions.empty() &&
       multi.watch.left_over->is_foreign_to(multi.keys))
-    multi.watch = {};
+    session.multi.watch = std::exchange(multi.watch, {});
   if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session);
   if (multi.interrupted) session.multi.keep_watch_of(std::move(multi));
   throw Refusal("EXECABORT Transaction discarded because of previous errors.");
@@ -40,14 +40,18 @@ Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
 
 // A client that has pipelined its EXEC must not get it without the guard, whatever it watches afterwards.
 void fail_watch(Args /*args*/, Session& session) {
+  session.multi.leave_if_refused();
   if (session.multi.open) return;  // The transaction is spoiled.
   if (session.multi.watch.left_over) session.multi.watch = {};
   session.multi.watch.failed = true;
 }
 
-// Without this, the commands that were meant to be queued would run one by one.
+// Without this, the commands that were meant to be queued would run one by one. Those of a stranger or a
+// subscriber are refused anyway.
 void open_refused(Args args, Session& session) {
-  if (session.authenticated && args.empty()) session.multi.open = true;
+  Multi& multi = session.multi;
+  if (session.authenticated && !session.only_listens() && args.empty() && !multi.open)
+    multi.open = multi.refused = multi.spoiled = true;
 }
 
 void discard_refused(Args args, Session& session) {
@@ -88,6 +92,7 @@ Task<> note_versions(OwnedArgs keys, Session& session, Reply& reply) {
 Task<> refuse_late_watch(Reply& reply) { co_return reply.error("ERR WATCH inside MULTI is not allowed"); }
 
 Task<> watch(Args args, Session& session, Reply& reply) {
+  session.multi.leave_if_refused();
   if (session.multi.open) return refuse_late_watch(reply);
   Watch& watch = session.multi.watch;
   if (watch.left_over) watch = {};
@@ -106,6 +111,7 @@ void unwatch(Args /*args*/, Session& session, Reply& reply) {
 }
 
 void multi(Args /*args*/, Session& session, Reply& reply) {
+  session.multi.leave_if_refused();
   if (session.multi.open) return reply.error("ERR MULTI calls can not be nested");
   session.multi.open = true;
   reply.ok();
@@ -162,7 +168,16 @@ void Multi::spoil(Args words, bool temporary) {
   }
 }
 
+void Multi::leave_if_refused() {
+  if (!refused) return;
+  Watch kept = std::move(watch);
+  clear();
+  watch = std::move(kept);
+  if (!watch.left_over) keys.add({watch.keys.view(), 1, 0});
+}
+
 void Multi::keep_watch_of(Multi ended) {
+  if (ended.watch.versions.empty() && !ended.watch.failed) return;  // It may have passed an earlier one over.
   clear();
   watch = std::move(ended.watch);
   if (!watch.left_over) watch.left_over = std::move(ended.keys);
@@ -175,17 +190,19 @@ Footprint Multi::footprint() const {
   return footprint;
 }
 
-void Multi::queue(const Command& command, Args args) {
+void Multi::queue(const Command& command, Args args, Reply& reply) {
   if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
     throw Overrun("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
   if (!keys.add(command.keys_in(args))) throw Overrun(kTooManyKeys);
-  if (spoiled) return;
-  queued.add(command, args);
+  if (refused)
+    return reply.error("ERR not applied: the MULTI before it was refused; send MULTI again, or DISCARD");
+  if (!spoiled) queued.add(command, args);
   if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {
     std::exchange(queued, {});
     throw Overrun("ERR a transaction takes at most 1024 commands and 16 MiB");
   }
+  reply.status("QUEUED");
 }
 
 std::span<const Command> multi_commands() { return kCommands; }

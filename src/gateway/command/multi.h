@@ -27,18 +27,20 @@ struct Watch {
   std::vector<tessera_version> versions;  // Of each key's value, or of its mark if it was absent.
   bool failed = false;                    // A WATCH has failed, so EXEC must not run.
   // Its EXEC has failed, and may be sent again. A pooled connection may go on to other work instead, so a new
-  // WATCH drops it, and so does a transaction that has none of these keys.
+  // WATCH drops it, and a transaction that has none of these keys passes it over.
   std::optional<KeySet> left_over;
 };
 
 struct Multi {
   // If it throws, the caller must call spoil().
-  void queue(const Command& command, Args args);
+  void queue(const Command& command, Args args, Reply& reply);
   // A command has been refused. `temporary` means that its client may send the transaction again. It has no
   // words if it was too large to be read.
   void spoil(Args words, bool temporary);
   // Ends the transaction and the watch. An assignment would leave the strings their memory.
   void clear() { std::exchange(*this, {}); }
+  // No transaction has a MULTI or a WATCH in it, so either shows that the client has given a refused one up.
+  void leave_if_refused();
   // Keeps the watch of a transaction that has ended for its next attempt.
   void keep_watch_of(Multi ended);
   // That of an EXEC.
@@ -53,6 +55,8 @@ struct Multi {
 
   Watch watch;
   bool open = false;
+  bool refused =
+      false;  // The MULTI itself was. Nobody knows whether the commands behind it were meant for it.
   bool spoiled = false;      // A command was refused inside MULTI, so EXEC must not run.
   bool interrupted = false;  // That refusal was temporary.
   KeySet keys;

@@ -305,7 +305,8 @@ bool Batch::may_go_key_by_key() const {
     return false;
   const Join join = footprint_.parts()[0].call.command->join;
   if (join == Join::kNone || session_->ledger.may_repeat_in_vain(footprint_)) return false;
-  return status_ == TESSERA_INVALID || (status_ == TESSERA_FULL && join != Join::kOk);
+  if (join == Join::kOk) return status_ == TESSERA_INVALID && session_->shared.settings.unordered;
+  return status_ == TESSERA_INVALID || status_ == TESSERA_FULL;
 }
 
 void Batch::finish(const tessera_result& result, size_t room) {
@@ -326,8 +327,11 @@ void Batch::finish(const tessera_result& result, size_t room) {
   if (failed(status_)) {
     gave_up_ = TESSERA_OK;
     replies_.clear();
-    session_->guard.reply_with_error(sending_, error_for({.status = status_, .message = result.message}),
-                                     reply);
+    std::string error = error_for({.status = status_, .message = result.message});
+    if (status_ == TESSERA_INVALID && form_ == Form::kWhole &&
+        footprint_.parts()[0].call.command->join == Join::kOk)
+      error += "; to set the keys one by one, send a pipeline of SETs";
+    session_->guard.reply_with_error(sending_, error, reply);
   } else if (repeated_) {
     // The commands may have run on some value, but nobody knows whether that run is the one that was stored.
     gave_up_ = TESSERA_OK;

@@ -11,6 +11,7 @@ class JoinedReply {
 
   // Takes the replies of a batch that has finished.
   void add(const Command& command, Batch& batch);
+  bool has_failed() const { return !error_.empty(); }
   // Moves the reply to `out`, and starts again.
   void retire(const Command& command, Output& out);
 

@@ -33,6 +33,11 @@ class Spares {
 
 thread_local Spares spares;
 
+bool fits_a_transaction(const Command& command, Args args) {
+  return command.keys_in(args).size() <= TESSERA_MAX_TRANSACTION_KEYS &&
+         args.total_bytes() <= Batch::kMaxTransactionBytes;
+}
+
 }  // namespace
 
 void Operation::on_result(const tessera_result& result) {
@@ -62,10 +67,17 @@ bool Window::has_room() const {
          command_bytes_ + reply_bytes_ + fetching_ * expected_value_bytes_ < kWindowBytes;
 }
 
+const char* Window::refusal(const Command& command, Args args) const {
+  if (command.join != Join::kOk || session_.shared.settings.unordered || fits_a_transaction(command, args))
+    return nullptr;
+  return "ERR not applied: an MSET takes effect at one instant, so it has at most 128 keys and 8 MiB; send a "
+         "pipeline of SETs";
+}
+
 bool Window::is_whole(const Command& command, Args args) const {
   const size_t keys = command.keys_in(args).size();
   if (keys <= 1 || command.join == Join::kNone || !session_.request_id.empty()) return keys > 1;
-  return keys <= TESSERA_MAX_TRANSACTION_KEYS && args.total_bytes() <= Batch::kMaxTransactionBytes;
+  return fits_a_transaction(command, args);
 }
 
 bool Window::start(const Command& command, Args args) {
@@ -92,6 +104,10 @@ bool Window::start_key_by_key(const Command& command, Args args) {
   // An earlier EVAL loads its script only when its key has arrived.
   if (!queue_.empty() && lacks_script(command, args, session_)) return false;
   const size_t stride = command.stride(args);
+  // A read that has failed needs no more values. Its last key still goes, and ends its reply.
+  if (next_arg_ > 0 && joined_.has_failed() && !command.has(Command::kWrites) &&
+      std::ranges::none_of(queue_, [](const auto& each) { return each->last; }))
+    next_arg_ = args.size() - stride;
   for (; next_arg_ < args.size(); next_arg_ += stride) {
     if (!has_room() || !start_key(command, args.from(next_arg_, stride), next_arg_ + stride == args.size()))
       return false;

@@ -84,6 +84,8 @@ class Window {
   // `wake` is armed when there is something to retire.
   Window(Session& session, Timer& wake);
 
+  // The error reply if the command must take effect at one instant and cannot, or else null.
+  const char* refusal(const Command& command, Args args) const;
   // Whether the command is tried on all its keys at one instant, and not key by key.
   bool is_whole(const Command& command, Args args) const;
 

@@ -8,7 +8,7 @@ namespace tessera::gateway {
 // What has no fingerprint is no write to the guard, so this alone exempts ONCE and exempt connections.
 Sending Guard::sending_of(const Command* command, const Envelope& envelope) {
   const Guarded::View seen = view();
-  if (!seen.in_multi) transaction_ = {};
+  if (!seen.in_multi || (command != nullptr && command->name == "multi")) transaction_ = {};
   Sending sending{.arrived_at = seen.last_arrival};
   sending.is_django_increment = command != nullptr && !envelope.id && !seen.in_multi &&
                                 is_django_increment(*command, envelope.words.from(1));

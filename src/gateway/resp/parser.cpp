@@ -121,12 +121,12 @@ Parser::Step Parser::parse_start(Bytes input, const Limits& limits) {
   position_ = header.bytes;
   words_left_ = header.number;
   slices_.clear();
-  if (words_left_ > limits.words) return refuse(kTooManyWords);
   return parse_words(input, limits);
 }
 
 Parser::Step Parser::parse_words(Bytes input, const Limits& limits) {
   for (; words_left_ > 0; --words_left_) {
+    if (slices_.size() == 1 && words_left_ >= limits.words) return refuse(kTooManyWords);
     const Header header = read_bulk_header(input.substr(position_));
     if (header.bad) return malformed(kBadBulk);
     if (header.bytes == 0) return {};

@@ -35,7 +35,7 @@ class Parser {
 
   // `input` starts where the last step ended. Returns the same step until next() is called.
   Step parse(Bytes input, const Limits& limits);
-  // Of a kCommand, the name first.
+  // Of a kCommand, the name first. Of a kRefused, those that were read.
   Args args(Bytes input) const;
   void next() {
     step_ = {};

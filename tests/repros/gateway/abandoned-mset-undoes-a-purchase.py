@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A write that a client has given up on does not undo what it stores next through another gateway.
 
 Items: A6, L35, C7, P14 and P86. A gateway with default settings stalls for a second within an MSET of 20,000

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """After a WATCH that failed, the next EXEC answers EXECABORT.
 
 Uploads that are under way have taken the gateway's memory. A WATCH of 120 long keys is over 64 KiB, and gets

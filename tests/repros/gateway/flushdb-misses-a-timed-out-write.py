@@ -15,7 +15,7 @@ from lib.harness import CONTROL, Cluster, Resp, isolate, until, verdict
 isolate()
 
 with Cluster(memory="256MiB", silence_ms=3000) as cluster:
-    port = cluster.gateway(timeout_ms=12_000)
+    port = cluster.gateway(timeout_ms=12_000, unordered=True)
     job, cleaner = Resp(port), Resp(port)
     job.socket.sendall(encode("MSET", *(word for n in range(100_000) for word in (f"ban:{n}", 1))))
     until(lambda: cleaner("GET", "ban:0"), 10, "the MSET has begun")

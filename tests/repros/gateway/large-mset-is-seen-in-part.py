@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
-"""An MSET that answers OK takes effect at one instant, and an MGET reads at one, or else they are refused.
+"""An MSET that answers OK takes effect at one instant, or else it is refused.
 
 Items: L34, P2 and P38. There is no fault. In each round two clients set the same keys, each to a value of its
 own, while a third reads. The cases are 129 keys, and two keys of which one is archived. In the control there

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A purchase with ONCE is applied once, however long its first sending waits in a connection that stays in
 use.
 

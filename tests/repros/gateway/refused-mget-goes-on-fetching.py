@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """An MGET whose reply has passed 64 MiB is refused at once, and fetches no further values.
 
 The gateway knows the answer after 17 values of 4 MB. It fetches all the others too, and only then answers,

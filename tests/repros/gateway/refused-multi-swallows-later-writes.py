@@ -1,17 +1,17 @@
 #!/usr/bin/env python3
-# Marks: open
-"""A MULTI that answers UNAVAILABLE has had no effect, so it can be sent again, and later writes run.
+"""A MULTI that answers UNAVAILABLE can be sent again, and swallows no later write.
 
-The home stalls past the gateway's timeout while a MULTI waits behind a GET on a shared connection. One client
-sends the MULTI again, as the manual says. Another gives that transaction up, and saves. In the control the
-command behind the GET is a PING.
+The home stalls past the gateway's timeout while a MULTI waits behind a SET on a shared connection. One client
+sends the MULTI again, as the manual says. Another gives that transaction up, and saves. That save may be a
+late part of the transaction, so it must get an error, and work after a DISCARD. In the control the command
+behind the SET is a PING.
 """
 
 import os
 import signal
 
 from lib.gateway import pause
-from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
+from lib.harness import CONTROL, Cluster, Refused, Resp, isolate, verdict
 
 isolate()
 with Cluster(memory="256MiB", shards=1, silence_ms=3000) as cluster:
@@ -24,7 +24,10 @@ with Cluster(memory="256MiB", shards=1, silence_ms=3000) as cluster:
     os.kill(home, signal.SIGCONT)
     cluster.wait_whole()
     again = patient.all([("MULTI",), ("SET", "shield", "ann"), ("EXEC",)])
-    saved, stored = hasty("SET", "sword", "ann"), other("GET", "sword")
+    saved = hasty("SET", "sword", "ann")
+    if isinstance(saved, Refused) and other("GET", "sword") is None:
+        saved = hasty.all([("DISCARD",), ("SET", "sword", "ann")])[1]
+    stored = other("GET", "sword")
 verdict(
     again[-1] == ["OK"] and stored == b"ann",
     f"the repeat got {again}; the other's save got {saved}, and its key is {stored}",

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A transaction that is sent again after UNAVAILABLE, as the manual allows, is still guarded by its WATCH.
 
 Items: L41 and P91. A client watches and reads a purse of 100, and its EXEC fails while the servers stall. It

@@ -23,11 +23,11 @@ KEYS = [f"item:{n}" for n in range(10_000)]
 MSET = ("MSET", *(word for key in KEYS for word in (key, "sword")))
 
 with Cluster(memory="256MiB") as cluster:
-    other, figures, whole = Resp(cluster.gateway(threads=1)), [], True
+    other, figures, whole = Resp(cluster.gateway(threads=1, unordered=True)), [], True
     for command, wanted in (MSET, len(KEYS)), (("DEL", *KEYS), 0), (("FLUSHALL",), 0):
         other("FLUSHALL") if wanted else other(*MSET)
         before = len(KEYS) - wanted
-        client = Resp(cluster.gateway(threads=1))
+        client = Resp(cluster.gateway(threads=1, unordered=True))
         gateway = cluster.children[-1]
         client.socket.sendall(encode(*command))
         while other("EXISTS", *KEYS[:64]) == (64 if before else 0):  # Until the command has begun.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A client that follows the manual after UNKNOWN applies its command once, also if its gateway is restarted.
 
 docs/gateway.md says to read the keys through the same gateway, which holds the read back until the write can

@@ -1,0 +1,11 @@
+# `late-once-applies-twice`
+
+**Found by** an independent test of 0.5.0.
+
+**How it showed.** A `ONCE` waited for 15 minutes behind a `BLPOP`, or in a frozen gateway, while its client went on sending `PING`s. It then applied a second time, since the key had forgotten its id.
+
+**Cause.** The command was dated by the connection's latest byte.
+
+**Fix.** `Arrivals` notes every 10 s how much had been read when the socket was empty. A command with an id runs only if it starts behind such a note of the last minute. That saves a system call for each `ONCE`, and costs a few every 10 s for each connection. A connection whose socket is never empty for a minute has its `ONCE`s refused until it has caught up. Bytes that wait on the client's machine or in a proxy cannot be dated at all.
+
+**Tests.** `Arrivals.*`, and the script, which takes 16 minutes.
