@@ -37,6 +37,20 @@ std::optional<std::string> find_hope(const ClusterStatus& status) {
   return std::nullopt;
 }
 
+std::optional<std::string> find_survivor(const ClusterStatus& status, std::span<const archiver::Line> lines) {
+  constexpr int64_t kClocksDifferByMs = kClockTolerance / 1ms;
+  const std::string verdict = ", so only `tessera accept-loss` may give up the latest writes";
+  if (const auto view = std::ranges::find(status.views, false, &View::unproven); view != status.views.end())
+    return "most servers of shard " + std::to_string(view->shard) + " have not restarted" + verdict;
+  // A view speaks only of the majority. Clocks that have gone back say nothing of the others.
+  const int64_t since_ms = status.now_ms - static_cast<int64_t>(std::ranges::max(lines, {}, &archiver::Line::time).time());
+  for (const ServerStatus& server : status.servers) {
+    if (!server.voter && since_ms >= 0 && Duration(server.load.uptime_ns) / 1ms > since_ms + kClocksDifferByMs)
+      return server.address + " has not restarted" + verdict;
+  }
+  return std::nullopt;
+}
+
 // A stream that the view lists was no more than a moment behind, and a restore takes no less than that. Over
 // a bridge, the files lack only what was written while the next stream got its base.
 bool has_kept_up(const View& view, std::span<const archiver::Line> lines) {

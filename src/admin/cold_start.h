@@ -13,6 +13,10 @@ bool has_lost_everything(const ClusterStatus& status);
 // nothing is decided by it. Returns what to wait for.
 std::optional<std::string> find_blank_view(const ClusterStatus& status);
 
+// Why it does not look as if the whole cluster had restarted. After mere crashes, only an operator may take
+// the keys back to the archive's values.
+std::optional<std::string> find_survivor(const ClusterStatus& status, std::span<const archiver::Line> lines);
+
 // Why such a cluster's keys may still be in some server's memory, if there is a reason.
 std::optional<std::string> find_hope(const ClusterStatus& status);
 

@@ -13,31 +13,31 @@ const Prefixes kEveryKey{""};
 Verdict refusal(std::string why) { return {TESSERA_INVALID, "nothing was restored. " + std::move(why)}; }
 Plan refuse(std::string why) { return {refusal(std::move(why))}; }
 
-Manner manner_of(const Order& order) { return order.overwrite ? Manner::kAll : Manner::kAbsentOrLost; }
-
 bool is_whole(const Order& order) { return !order.in_parts() && !order.chooses; }
 
 // Whether the loss ends with this order, given the prefixes that the archive has brought back.
 bool ends_loss(const Situation& situation, const Order& order, const Prefixes& whole) {
   if (!is_whole(order)) return false;
   if (order.finish || order.backup || covers(whole, kEveryKey)) return true;
-  return situation.others_are_absent && covers(whole, situation.listed);
+  return order.others_are_absent && covers(whole, situation.listed);
 }
 
 // The archive may have ended that loss, and then those of its keys that are absent have been deleted.
 bool follows_a_loss(const Situation& situation, const Order& order) {
-  return situation.has_had_a_loss && order.keep_existing && !order.chooses && !order.without_archive;
+  return situation.has_had_a_loss && order.keep_existing && !order.chooses;
 }
 
-Verdict check_without_a_loss(const Situation& situation, const Order& order) {
-  if (order.finish || (order.backup && order.archive)) return {TESSERA_CONFLICT, "nothing awaits a restore"};
-  if (order.backup && follows_a_loss(situation, order) && situation.is_made_for_restore &&
-      situation.listed.empty()) {
-    return {TESSERA_CONFLICT,
-            "the restore for which this cluster was created has ended, so nothing was restored. To bring "
-            "back keys that have been deleted since the backup, pass --without-archive"};
-  }
-  return {};
+Verdict nothing_awaits() {
+  return {TESSERA_CONFLICT,
+          "nothing awaits a restore, so nothing was changed. To bring back keys that have been deleted since "
+          "a backup, choose them with --key, --prefix or --all"};
+}
+
+// A recovery's command may come when the loss has ended: it is a repeat, or the loss has cost no key.
+Verdict check_without_a_loss(const Order& order) {
+  const bool recovers = order.finish || (order.backup && order.archive) ||
+                        (order.without_archive && order.keep_existing && !order.chooses);
+  return recovers ? nothing_awaits() : Verdict{};
 }
 
 // Where the archive has had its turn, a key that it has and the cluster lacks has been deleted.
@@ -113,7 +113,7 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
   // Either etcd is older than the archive, or the prefix was dropped and a backup may be newer.
   const bool is_listed =
       situation.listed.empty() ? covers(whole, kEveryKey) : covers(situation.listed, whole);
-  if (!order.backup && !order.finish && !is_listed && !situation.others_are_absent) {
+  if (!order.backup && !order.finish && !is_listed && !order.others_are_absent) {
     return refuse(
         "etcd does not list all the prefixes of this archive. Restore it together with a backup, as in "
         "`tessera restore BACKUP --archive ARCHIVER`, or with `tessera restore --finish --without-backup "
@@ -139,7 +139,8 @@ Plan plan_for_all(const Situation& situation, const Order& order, const Files& f
   return plan;
 }
 
-// The archive comes first, since what a backup writes to a lost key keeps the archive's value out.
+// A key that is absent and not lost has been deleted, so only the lost ones are written. The archive comes
+// first, since what a backup writes to a lost key keeps the archive's value out.
 Plan plan_for_some(const Situation& situation, const Order& order, const Files& files) {
   Plan plan;
   Prefixes left_out = order.without_archive ? Prefixes() : situation.listed;
@@ -153,7 +154,7 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
           "them from the backup, which also brings deleted keys back");
     }
     // The archive has fallen behind with a prefix that has been dropped.
-    const bool yields = (order.backup || !(order.finish || situation.others_are_absent)) &&
+    const bool yields = (order.backup || !order.finish) &&
                         !situation.listed.empty() && !(order.overwrite && !order.backup);
     const Prefixes own = yields ? situation.listed : kEveryKey;
     plan.steps.push_back(
@@ -167,9 +168,17 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
   } else if (situation.stage == Stage::kRefilled && !order.without_archive) {
     left_out = situation.refill.value();
   }
-  if (order.backup) plan.steps.push_back({Kind::kLoadBackup, manner_of(order), kEveryKey, left_out});
+  if (order.backup) plan.steps.push_back({Kind::kLoadBackup, order.overwrite ? Manner::kAll : Manner::kLost, kEveryKey, left_out});
   if (ends_loss(situation, order, left_out)) plan.steps.push_back({Kind::kSettle});
   return plan;
+}
+
+Plan plan_without_a_loss(const Situation& situation, const Order& order, const Files& files) {
+  const Manner manner = order.overwrite ? Manner::kAll : Manner::kAbsentOrLost;
+  if (!order.backup) return {{}, {{Kind::kLoadArchive, manner}}};
+  if (!follows_a_loss(situation, order)) return {{}, {{Kind::kLoadBackup, manner}}};
+  if (situation.loads.last.backup == files.backup_id) return {nothing_awaits()};
+  return {{}, {{Kind::kLoadBackup, manner, kEveryKey, situation.listed}}};
 }
 
 // A command that names no backup lets no key be absent that an earlier one had yet to load. Nor does it open
@@ -230,6 +239,8 @@ bool awaits_archive(const Situation& situation) {
 
 Verdict check_order(const Situation& situation, const Order& order) {
   if (order.in_parts() && !order.backup) return {TESSERA_INVALID, "--part needs a backup at one instant"};
+  if (order.in_parts() && order.chooses && order.overwrite)
+    return {TESSERA_INVALID, "a part cannot tell which keys the backup lacks, so --all --overwrite takes no --part"};
   if (order.chooses && order.backup && order.archive)
     return {TESSERA_INVALID, "--key and --prefix take a backup or an archive, and not both"};
   if (order.without_backup && order.backup) return {TESSERA_INVALID, "--without-backup takes no backup"};
@@ -240,7 +251,7 @@ Verdict check_order(const Situation& situation, const Order& order) {
             "been deleted or given up, name their time with --at"};
   }
   if (situation.stage == Stage::kNoLoss || situation.stage == Stage::kEnding)
-    return check_without_a_loss(situation, order);
+    return check_without_a_loss(order);
   if (order.backup && order.finish && situation.stage != Stage::kAllLost) {
     return {TESSERA_CONFLICT,
             "nothing was changed, because keys serve, and the backup would bring back those that have been "
@@ -269,7 +280,7 @@ Plan plan_restore(const Situation& situation, const Order& order, const Files& f
     return {std::move(verdict)};
   if (situation.stage == Stage::kEnding && is_whole(order)) return {{}, {{Kind::kSettle}}};
   if (awaits_archive(situation) && order.archive && !files.archived && !order.chooses && !order.finish &&
-      !order.allows_torn && (order.backup || !situation.others_are_absent)) {
+      !order.allows_torn && !order.others_are_absent) {
     return refuse(
         "These files of 0.4.0 do not name their prefixes, so a backup might bring deleted keys back. List "
         "them with `tessera archive --no-wait`, or pass --allow-torn");
@@ -283,9 +294,7 @@ Plan plan_restore(const Situation& situation, const Order& order, const Files& f
     plan.load = load_of(situation, order, files, plan);
     return plan;
   }
-  if (!order.backup) return {{}, {{Kind::kLoadArchive, manner_of(order)}}};
-  const Prefixes left_out = follows_a_loss(situation, order) ? situation.listed : Prefixes();
-  return {{}, {{Kind::kLoadBackup, manner_of(order), kEveryKey, left_out}}};
+  return plan_without_a_loss(situation, order, files);
 }
 
 }  // namespace tessera::recovery

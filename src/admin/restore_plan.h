@@ -24,10 +24,9 @@ enum class Stage : uint8_t {
 struct Situation {
   Stage stage = Stage::kNoLoss;
   uint64_t loss = 0;
-  Loads loads;                     // Since the last loss that has ended.
+  Loads loads;                     // It may be of a loss that has ended.
   Prefixes listed;                 // That the spec archives.
   std::optional<Prefixes> refill;  // See Spec::refill. It can be of an earlier loss that is still open.
-  bool others_are_absent = false;  // See OtherKeys.
   bool has_had_a_loss = false;
   bool is_made_for_restore = false;  // See Spec::starts_lost.
 };
@@ -35,7 +34,7 @@ struct Situation {
 // Which file the operator says is newer.
 enum class Newer : uint8_t { kUntold, kBackup, kArchive };
 
-// The words of `tessera restore`. A cold start has only `archive`, and perhaps `finish`.
+// The words of `tessera restore`. A cold start names only the archive.
 struct Order {
   bool backup = false;
   bool archive = false;
@@ -51,6 +50,7 @@ struct Order {
   bool allows_older = false;
   Newer newer = Newer::kUntold;
   bool archive_is_own = false;
+  bool others_are_absent = false;  // See OtherKeys. It holds only for a cold start.
 
   bool in_parts() const { return parts > 1; }
 };

@@ -28,11 +28,11 @@ int64_t require_time(Admin& admin) {
   fail(kNotApplied, "nothing was changed, because no server tells the time. Start the servers first");
 }
 
-recovery::Loads open_loads(const std::string& note, const Spec& spec) {
+recovery::Loads loads_in(const std::string& note) {
   if (note.empty()) return {};
   const auto loads = archive::decode<recovery::Loads>(note);
   if (!loads) fail(kNotApplied, "a later release has begun this restore, and must end it");
-  return loads->last.loss > spec.losses_settled ? *loads : recovery::Loads();
+  return *loads;
 }
 
 }  // namespace
@@ -66,12 +66,13 @@ void let_undeclared_keys_await_backup(Admin& admin) {
 }
 
 recovery::Loads read_loads(Admin& admin) {
-  return open_loads(admin.read_note(loads_key(admin.spec().geometry.cluster_id)), admin.spec());
+  return loads_in(admin.read_note(loads_key(admin.spec().geometry.cluster_id)));
 }
 
 void edit_loads(Admin& admin, const std::function<void(recovery::Loads&)>& change) {
   admin.edit_note(loads_key(admin.spec().geometry.cluster_id), [&](const std::string& note) {
-    recovery::Loads loads = open_loads(note, admin.spec());
+    recovery::Loads loads = loads_in(note);
+    if (loads.last.loss <= admin.spec().losses_settled) loads = {};
     change(loads);
     return archive::encode(loads, kTaggedLevel);
   });

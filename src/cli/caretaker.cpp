@@ -167,6 +167,7 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
   // While a loss of its own is open, the archive stays as it was when it passed these checks.
   if (!own.is_open(judged)) {
     if (is_accepted(status, judged)) return kAcceptedByOthers;
+    if (auto survivor = find_survivor(status, lines)) return survivor;
     if (!std::ranges::all_of(status.views, [&](const View& view) { return has_kept_up(view, lines); }))
       return "the archive had fallen behind";
   }
@@ -214,7 +215,8 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
                    {.archive = true,
                     .finish = settings_.no_backup,
                     .without_backup = settings_.no_backup,
-                    .archive_is_own = true},
+                    .archive_is_own = true,
+.others_are_absent = others_are_absent(admin.spec())},
                    {.archived = source.snapshot().whole_prefixes({situation.listed})});
   if (plan.verdict.status != TESSERA_OK) throw std::runtime_error(plan.verdict.message);
   backup::StepTaker taker(

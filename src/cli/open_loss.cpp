@@ -21,7 +21,7 @@ bool is_being_given_up(const ClusterStatus& status) {
   const bool is_new = spec.starts_lost != 0 && spec.losses_accepted == 1 && spec.losses_settled == 0;
   // Its keeper is about to say whether the stream is a witness.
   const auto has_to_end_a_stream = [](const View& view) {
-    return view.losses_to_settle() < view.losses_accepted && !view.is_refilled() &&
+    return view.has_an_open_loss() && !view.is_refilled() &&
            std::ranges::any_of(view.streams, &ListedStream::is_promise);
   };
   if (std::ranges::any_of(status.views, has_to_end_a_stream)) return true;
@@ -100,7 +100,6 @@ recovery::Situation situation_of(const OpenLoss& loss, Admin* admin) {
           .loads = admin != nullptr ? read_loads(*admin) : recovery::Loads(),
           .listed = spec.archiving.prefixes,
           .refill = spec.refill.loss != 0 ? std::optional(spec.refill.prefixes) : std::nullopt,
-          .others_are_absent = others_are_absent(spec),
           .has_had_a_loss = loss.last_number != 0,
           .is_made_for_restore = spec.starts_lost != 0};
 }

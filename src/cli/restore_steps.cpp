@@ -136,8 +136,8 @@ void StepTaker::load(const Step& step, Source& source) {
 
 // Only a whole backup shows whether it has their pages, or their keys at all.
 void StepTaker::mend_collections(const Step& step) const {
-  const ClientSettings client = client_for(step.manner);
-  if (client.replaces || loss_.spec.level < kCollectionsLevel) return;
+  if (writes_unseen(step.manner) || loss_.spec.level < kCollectionsLevel) return;
+  const ClientSettings client = client_for(Manner::kAll);
   const uint64_t count =
       restore_lost_collections(client, job_.reopen_backup, std::bind_front(&Step::has, &step), job_.threads);
   if (count > 0) std::cout << count << " collections had lost pages, and are now as the backup has them\n";

@@ -33,14 +33,11 @@ bool View::is_up(uint32_t id) const {
   return found != nullptr && found->up;
 }
 
-bool View::needs_ghosts() const {
+bool View::may_be_refilled(Bytes key) const {
   // Given-up slots outlast the refill, and only a new index has none.
-  const bool is_over = is_refilled() && blind_loss == losses_accepted;
-  return std::max(loss.number, losses_accepted) > std::max(losses_to_settle(), losses_settled) && !is_over &&
-         !spec.archiving.archivers.empty();
+  return has_an_open_loss() &&
+         !(is_refilled() && blind_loss == losses_accepted && has_prefix(spec.refill.prefixes, key));
 }
-
-bool View::may_be_refilled(Bytes key) const { return needs_ghosts() && spec.archiving.keeps(key); }
 
 void View::bridge_streams() {
   std::erase_if(streams, [](const ListedStream& stream) { return stream.id == ListedStream::kWitness; });

@@ -160,6 +160,10 @@ struct View {
   bool accepts_losses() const { return loss.number != 0; }
   void finish_loss() { losses_accepted = std::exchange(loss, {}).number; }
   uint64_t losses_to_settle() const { return std::max(spec.losses_settled, losses_without_backup); }
+  // Whether it has given up keys that await a restore. A loss that has cost it no key, it settles by itself.
+  bool has_an_open_loss() const {
+    return std::max(loss.number, losses_accepted) > std::max(losses_to_settle(), losses_settled);
+  }
   bool settles_losses() const {
     return !accepts_losses() && losses_settled < losses_accepted && losses_accepted <= losses_to_settle();
   }
@@ -178,10 +182,9 @@ struct View {
   bool doubts_absence_of(Bytes key) const {
     return doubts_absence() && !(trusts_refill() && has_prefix(spec.refill.prefixes, key));
   }
-  // Whether a restore from the archive may yet write the key. It must then keep its slot, as a ghost if need
-  // be, or another key's given-up slot could pass for its own.
+  // Whether a restore may yet write the key if it answers "lost". It must then keep its slot, as a ghost if
+  // need be, or its delete would pass for its loss.
   bool may_be_refilled(Bytes key) const;
-  bool needs_ghosts() const;  // For any key.
   // For a change that ends the streams although they have kept up. See ListedStream::kBridge.
   void bridge_streams();
   // Replaces the spec, remembers the addresses that it no longer has, and takes up a new loss.

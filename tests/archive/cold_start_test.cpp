@@ -1,6 +1,6 @@
 #include "admin/cold_start.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "admin/accept_loss.h"
 
@@ -17,6 +17,22 @@ TEST(ColdStart, YieldsToAnAcceptanceThatNoKeeperHasSeenUntilItLapses) {
   EXPECT_TRUE(is_accepted(status, stored));
   status.now_ms += 31'000;
   EXPECT_FALSE(is_accepted(status, stored));
+}
+
+TEST(ColdStart, NeedsEveryServerToHaveRestarted) {
+  ClusterStatus status{.now_ms = 100'000};
+  status.views.resize(2);
+  status.servers = {{.address = "a:1", .load = {.uptime_ns = 5'000'000'000}},
+                    {.address = "voter:1", .voter = true, .load = {.uptime_ns = 90'000'000'000}}};
+  const std::array lines{archiver::Line{.shards = {{.ceiling = 80'000, .top = 80'000}}}};
+  status.views[0].unproven = true;
+  EXPECT_THAT(find_survivor(status, lines), testing::Optional(testing::HasSubstr("servers of shard")));
+  status.views[1].unproven = true;
+  EXPECT_EQ(find_survivor(status, lines), std::nullopt);
+  status.servers[1].voter = false;
+  EXPECT_THAT(find_survivor(status, lines), testing::Optional(testing::HasSubstr("voter:1 has not")));
+  status.now_ms = 1000;
+  EXPECT_EQ(find_survivor(status, lines), std::nullopt);
 }
 
 TEST(ColdStart, IsNotUndoneByAnAcceptanceWithNoBackupThatLapses) {

@@ -18,6 +18,7 @@ using Planner = std::function<Plan(const Situation&, const Order&, const Files&)
 // A set of prefixes is an index into this.
 const std::array<Prefixes, 5> kChoices{{{}, {"a"}, {"b"}, {"a", "b"}, {""}}};
 constexpr uint8_t kNone = 255;
+constexpr uint64_t kBackupId = 7;
 
 uint8_t index_of(Prefixes prefixes) {
   std::ranges::sort(prefixes);
@@ -28,6 +29,7 @@ struct Etcd {
   uint8_t listed = 0;
   uint8_t refill = kNone;
   bool is_made_for_restore = false;
+  bool has_loaded_the_backup = false;  // Since the last loss. See Loads.
 };
 
 // Each write has the next number, from 1. A copy has the number of a put, or 0 if the key is absent.
@@ -101,12 +103,14 @@ class Search {
     if (world.etcd.listed != 0 && !awaits_archive(world)) stream(world);
     World next = world;
     next.etcd_copy = world.etcd;
+    next.etcd_copy.has_loaded_the_backup = false;
     reach(next, "etcd is copied");
     if (world.stage == Stage::kNoLoss) {
       next = world;
       next.backup = world.value;
       next.backup_write = world.value != 0 ? world.value : world.last_absent;
       next.backup_is_newer = true;
+      next.etcd.has_loaded_the_backup = false;
       reach(next, "backup");
     }
     for (uint8_t listed = 0; listed < kChoices.size() && world.changes < 2; ++listed) {
@@ -138,6 +142,8 @@ class Search {
     if (world.losses == 2) return;
     World next = world;
     ++next.losses;
+    next.etcd.has_loaded_the_backup = false;
+    if (world.stage == Stage::kNoLoss) reach(next, "a loss costs no key");
     if (!is_shut(world)) {
       next.stage = Stage::kSomeLost;
       reach(next, "other keys are lost");
@@ -148,6 +154,7 @@ class Search {
     next.stage = Stage::kAllLost;
     reach(next, "power cut");
     next.etcd = world.etcd_copy;
+    next.etcd.has_loaded_the_backup = false;
     if (next.etcd.listed != kNone) reach(next, "power cut with the copy of etcd");
     next.etcd = {.is_made_for_restore = true};
     reach(next, "power cut and a new cluster");
@@ -174,19 +181,22 @@ class Search {
         continue;
       carry_out(world, order);
     }
+    if (!is_shut(world) || !has_archive || !others_are_absent_ || world.etcd.listed == 0) return;
+    carry_out(world, {.archive = true, .archive_is_own = true, .others_are_absent = true});
   }
 
   void carry_out(World world, const Order& order) {
+    const bool is_repeat = world.stage == Stage::kNoLoss && world.etcd.has_loaded_the_backup;
     const Situation situation{
         .stage = world.stage,
+        .loads = is_repeat ? Loads{.last = {.loss = 1, .backup = kBackupId}} : Loads(),
         .listed = kChoices[world.etcd.listed],
         .refill = world.etcd.refill != kNone ? std::optional(kChoices[world.etcd.refill]) : std::nullopt,
-        .others_are_absent = others_are_absent_ && world.etcd.listed != 0,
         .has_had_a_loss = world.losses != 0,
         .is_made_for_restore = world.etcd.is_made_for_restore};
     // Without a loss, an operator may take keys back on purpose.
     if (!situation.has_had_a_loss) return;
-    Files files{.backup = {{.pass = world.backup_is_newer ? 3U : 1U}}, .are_of_one_cluster = true};
+    Files files{.backup_id = kBackupId, .backup = {{.pass = world.backup_is_newer ? 3U : 1U}}, .are_of_one_cluster = true};
     if (order.archive) {
       files.archive = {{.pass = 2}};
       files.archived = kChoices[world.archive_prefixes];
@@ -200,6 +210,7 @@ class Search {
         recovery::awaits_archive(situation) && !plan.has(Kind::kSettle))
       complain(name_of(order), "the loss does not end");
 
+    if (plan.load) world.etcd.has_loaded_the_backup = plan.load->backup != 0;
     bool is_written = false;
     std::string event = plan.steps.empty() ? "" : name_of(order) + " to step 0";
     for (const Step& step : plan.steps) {
@@ -254,9 +265,10 @@ class Search {
                          const Situation& situation) const {
     const bool is_archived = is_in(before.etcd.listed) && !order.without_archive;
     if (serves(before)) {
-      const bool is_covered = is_archived && (before.etcd.refill == kNone || is_in(before.etcd.refill)) &&
-                              (before.stage != Stage::kSomeLost || is_in(before.archive_prefixes));
-      if (before.value != after.value && (before.value != 0 || is_covered))
+      // With no loss open, and none of a recovery's words, the operator asks for the deleted keys of a backup.
+      const bool is_asked_for = before.stage == Stage::kNoLoss && !order.without_archive && !is_archived &&
+                                !before.etcd.has_loaded_the_backup && before.value == 0;
+      if (before.value != after.value && !is_asked_for)
         return before.value == 0 ? "a deleted key returns" : "a key that serves is changed";
       return nullptr;
     }
@@ -268,7 +280,7 @@ class Search {
     const bool archive_is_later = order.archive && !before.backup_is_newer && is_in(before.archive_prefixes);
     if (order.backup && is_shut(before) && !archive_is_later)
       return "the key is older than in the backup that was named";
-    if (!order.backup && !is_archived && !situation.others_are_absent && !situation.listed.empty() &&
+    if (!order.backup && !is_archived && !order.others_are_absent && !situation.listed.empty() &&
         after.value == 0 && !is_in(before.etcd.refill))
       return "a key that awaits its backup is absent";
     return nullptr;
@@ -375,7 +387,8 @@ TEST(RestorePlan, NeedsEachOfItsRules) {
       {[](auto&, auto&, auto& files) { files.archive = {{}}; }, "a synced write is lost"},
       {[](auto& situation, auto&, auto& files) { files.archived = situation.listed; },
        "a synced write is lost"},
-      {[](auto& situation, auto&, auto&) { situation.others_are_absent = true; }, "is absent"},
+      {[](auto&, auto& order, auto&) { order.others_are_absent = true; }, "is absent"},
+      {[](auto& situation, auto&, auto&) { situation.loads = {}; }, "a deleted key returns"},
       {[](auto& situation, auto&, auto&) { situation.has_had_a_loss = false; }, "a deleted key returns"},
   };
   for (const auto& [twist, wrong] : twists) {

@@ -92,7 +92,7 @@ void KeyWrites::plan(const Party& at, const Fetched* current, SlotAt seen, const
   if (serves_a_transaction())
     input.is_archived = at.shard->view_is_behind() || at.shard->view().spec.archiving.keeps(key_);
   input.pages = &at.engine.pages();
-  input.refills = at.cluster.settings().refills;
+  input.refills = at.cluster.settings().refills && !is_hidden(key_);  // As in Write::search_buckets().
   if (depends_on_time(requests_, current)) tell_the_time(at, input, seen.slot, horizon);
   // A restore's writes are safe to run twice only together.
   input.may_end_early = !logged_ && !(fate_was_hidden_ && at.cluster.settings().restores);
