@@ -92,6 +92,7 @@ class Search {
       if (was_open && !decided.contains(intent->id.word) && may_be_lost(*intent, losses_of))
         cut.torn.insert(entry.key);
     }
+    cut.decided = std::move(decided);
     return cut;
   }
 

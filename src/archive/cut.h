@@ -52,6 +52,7 @@ struct Cut {
   // request ids, or had an intent, which a refill may still find on it.
   std::vector<Entry> entries;
   std::vector<std::vector<RequestId>> request_ids;
+  Decided decided;     // The transactions whose changes it has, of those that were still open at its start.
   size_t dropped = 0;  // Versions up to the ceiling that it had to leave out.
   // Keys of the transactions that it has only in part, or whose fate was lost. A line of sound streams always
   // has a cut with none of the first kind.

@@ -7,6 +7,7 @@
 #include "archive/base_label.h"
 #include "archive/copies.h"
 #include "archive/refill.h"
+#include "archive/undone.h"
 #include "base/check.h"
 #include "format/guard.h"
 
@@ -69,7 +70,7 @@ class Reading {
       if (!attempt(
               "", [&] { result_.cut_transactions(wish_.latest ? find_past_decisions() : Decided(), wish_); }))
         continue;
-      if (const auto tears = find_tears(result_, line, wish_, for_each_); !tears.empty())
+      if (const auto tears = find_tears_of(line); !tears.empty())
         admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
       if (const auto shards = find_older_than_lost(result_, line, wish_); !shards.empty() && !has_live_copy())
         admit_older("", fmt::format("the files of shards {} may have older values than were lost", shards));
@@ -83,6 +84,15 @@ class Reading {
 
  private:
   bool is_past() const { return wish_.until_ms != UINT64_MAX; }
+
+  std::vector<std::string> find_tears_of(const Line& line) const {
+    std::vector<std::string> tears = find_tears(result_, line, wish_, for_each_);
+    if (!is_past() || !wish_.leaves_others) return tears;
+    std::vector<NamedDisk> disks;
+    std::ranges::transform(copies_, std::back_inserter(disks), &Copy::at);
+    std::ranges::move(find_half_undone(disks, cluster_id_, line, result_.cut, wish_.wanted), std::back_inserter(tears));
+    return tears;
+  }
 
   // A listed archiver's own files may lag, but only by what no sync has covered.
   bool has_live_copy() const {

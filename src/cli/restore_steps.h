@@ -3,6 +3,7 @@
 
 #include <unordered_set>
 
+#include "backup/counters.h"
 #include "backup/restore.h"
 #include "cli/open_loss.h"
 
@@ -27,6 +28,7 @@ class StepTaker {
   void take(const recovery::Plan& plan);
   void require_same_loss() const;
   const Restored& tally() const { return tally_; }
+  OverwrittenCounters& counters() { return counters_; }
 
  private:
   void begin(const recovery::Plan& plan, const recovery::Load& load);
@@ -41,6 +43,7 @@ class StepTaker {
   const cli::OpenLoss& loss_;
   uint64_t load_ = 0;  // See Spec::load.
   Restored tally_;
+  OverwrittenCounters counters_;
   std::mutex mutex_;
   std::unordered_set<std::string> rest_;  // For Step::Kind::kDeleteRest.
 };

@@ -33,8 +33,7 @@ Task<std::optional<PassWords>> read_pass_record(ShardOwner& owner, std::vector<C
 }
 
 Task<bool> carry_pass_record(ShardOwner& owner, std::vector<Copy> from, std::vector<Copy> to) {
-  if (owner.view().spec.archiving.archivers.empty() || TESSERA_MUTANT(failover_drops_last_batch))
-    co_return true;
+  if (TESSERA_MUTANT(failover_drops_last_batch)) co_return true;
   const std::optional<PassWords> record = co_await read_pass_record(owner, std::move(from));
   if (!record) co_return false;
   const std::array words{record->begun.word(), record->saved.word()};
@@ -53,7 +52,7 @@ Task<bool> raise_guarded(ShardOwner& owner, std::vector<Copy> copies) {
 }
 
 Task<bool> give_guarded(ShardOwner& owner, ShardId child, std::vector<Copy> copies) {
-  if (owner.view().spec.archiving.archivers.empty() || TESSERA_MUTANT(split_drops_guarded)) co_return true;
+  if (TESSERA_MUTANT(split_drops_guarded)) co_return true;
   const std::optional<PassWords> record = co_await read_pass_record(owner, copies);
   co_return record && (record->guarded == 0 || co_await raise_guarded_of(child, owner, std::move(copies)));
 }
