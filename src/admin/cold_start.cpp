@@ -43,9 +43,11 @@ std::optional<std::string> find_survivor(const ClusterStatus& status, std::span<
   if (const auto view = std::ranges::find(status.views, false, &View::unproven); view != status.views.end())
     return "most servers of shard " + std::to_string(view->shard) + " have not restarted" + verdict;
   // A view speaks only of the majority. Clocks that have gone back say nothing of the others.
-  const int64_t since_ms = status.now_ms - static_cast<int64_t>(std::ranges::max(lines, {}, &archiver::Line::time).time());
+  const int64_t since_ms =
+      status.now_ms - static_cast<int64_t>(std::ranges::max(lines, {}, &archiver::Line::time).time());
   for (const ServerStatus& server : status.servers) {
-    if (!server.voter && since_ms >= 0 && Duration(server.load.uptime_ns) / 1ms > since_ms + kClocksDifferByMs)
+    if (!server.voter && since_ms >= 0 &&
+        Duration(server.load.uptime_ns) / 1ms > since_ms + kClocksDifferByMs)
       return server.address + " has not restarted" + verdict;
   }
   return std::nullopt;

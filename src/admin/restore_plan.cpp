@@ -154,8 +154,8 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
           "them from the backup, which also brings deleted keys back");
     }
     // The archive has fallen behind with a prefix that has been dropped.
-    const bool yields = (order.backup || !order.finish) &&
-                        !situation.listed.empty() && !(order.overwrite && !order.backup);
+    const bool yields =
+        (order.backup || !order.finish) && !situation.listed.empty() && !(order.overwrite && !order.backup);
     const Prefixes own = yields ? situation.listed : kEveryKey;
     plan.steps.push_back(
         {Kind::kLoadArchive, order.overwrite && !order.backup ? Manner::kAll : Manner::kLost, own});
@@ -168,7 +168,9 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
   } else if (situation.stage == Stage::kRefilled && !order.without_archive) {
     left_out = situation.refill.value();
   }
-  if (order.backup) plan.steps.push_back({Kind::kLoadBackup, order.overwrite ? Manner::kAll : Manner::kLost, kEveryKey, left_out});
+  if (order.backup)
+    plan.steps.push_back(
+        {Kind::kLoadBackup, order.overwrite ? Manner::kAll : Manner::kLost, kEveryKey, left_out});
   if (ends_loss(situation, order, left_out)) plan.steps.push_back({Kind::kSettle});
   return plan;
 }
@@ -240,7 +242,8 @@ bool awaits_archive(const Situation& situation) {
 Verdict check_order(const Situation& situation, const Order& order) {
   if (order.in_parts() && !order.backup) return {TESSERA_INVALID, "--part needs a backup at one instant"};
   if (order.in_parts() && order.chooses && order.overwrite)
-    return {TESSERA_INVALID, "a part cannot tell which keys the backup lacks, so --all --overwrite takes no --part"};
+    return {TESSERA_INVALID,
+            "a part cannot tell which keys the backup lacks, so --all --overwrite takes no --part"};
   if (order.chooses && order.backup && order.archive)
     return {TESSERA_INVALID, "--key and --prefix take a backup or an archive, and not both"};
   if (order.without_backup && order.backup) return {TESSERA_INVALID, "--without-backup takes no backup"};

@@ -90,7 +90,8 @@ class Reading {
     if (!is_past() || !wish_.leaves_others) return tears;
     std::vector<NamedDisk> disks;
     std::ranges::transform(copies_, std::back_inserter(disks), &Copy::at);
-    std::ranges::move(find_half_undone(disks, cluster_id_, line, result_.cut, wish_.wanted), std::back_inserter(tears));
+    std::ranges::move(find_half_undone(disks, cluster_id_, line, result_.cut, wish_.wanted),
+                      std::back_inserter(tears));
     return tears;
   }
 

@@ -24,8 +24,8 @@ class Aftermath {
         read_file(disk, file, start);
       }
       const uint64_t base = first_base_of(files, now.stream);
-      const bool is_whole = then != nullptr && base != 0 && base <= then->top &&
-                            std::ranges::none_of(files, &File::damaged);
+      const bool is_whole =
+          then != nullptr && base != 0 && base <= then->top && std::ranges::none_of(files, &File::damaged);
       if (is_whole || !is_entangled) seen_.insert(shard);
       named_.insert(shard);
     }
@@ -56,7 +56,8 @@ class Aftermath {
       if (!disk.read(file.name, place.offset, mutable_bytes_of(place.header)) || !header.intact())
         throw Refusal(file.name + " is damaged");
       if (header.number <= start || !header.has(BatchHeader::kEntangled)) continue;
-      if (!decode_entries(read_payload(disk, place, buffer), entries)) throw Refusal(file.name + " is damaged");
+      if (!decode_entries(read_payload(disk, place, buffer), entries))
+        throw Refusal(file.name + " is damaged");
       for (const Entry& entry : entries) note(entry);
     }
   }

@@ -57,8 +57,10 @@ uint64_t OverwrittenCounters::delete_other_parts(ClientSettings settings, Bytes 
   return delete_parts_among(std::move(settings), Counters::parts_of(counter));
 }
 
-uint64_t OverwrittenCounters::delete_parts_among(ClientSettings settings, std::vector<std::string> keys) const {
-  std::erase_if(keys, [&](const std::string& key) { return key.size() > kMaxKeyBytes || parts_.contains(key); });
+uint64_t OverwrittenCounters::delete_parts_among(ClientSettings settings,
+                                                 std::vector<std::string> keys) const {
+  std::erase_if(keys,
+                [&](const std::string& key) { return key.size() > kMaxKeyBytes || parts_.contains(key); });
   std::vector<std::string> parts;
   const auto take = [&](size_t index, const tessera_result& found) {
     if (found.status == TESSERA_OK && CounterPart::decode(bytes(found.value))) parts.push_back(keys[index]);

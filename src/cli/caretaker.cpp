@@ -216,7 +216,7 @@ void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
                     .finish = settings_.no_backup,
                     .without_backup = settings_.no_backup,
                     .archive_is_own = true,
-.others_are_absent = others_are_absent(admin.spec())},
+                    .others_are_absent = others_are_absent(admin.spec())},
                    {.archived = source.snapshot().whole_prefixes({situation.listed})});
   if (plan.verdict.status != TESSERA_OK) throw std::runtime_error(plan.verdict.message);
   backup::StepTaker taker(

@@ -132,7 +132,8 @@ void StepTaker::load(const Step& step, Source& source) {
   };
   FilteredSource share(source, passes, replaces);
   OverwrittenCounters::Watch watched(share, counters_);
-  restore(client, step.manner == Manner::kAll ? static_cast<Source&>(watched) : share, job_.threads, replaces || step.manner == Manner::kAll, loss_.number != 0, tally_);
+  restore(client, step.manner == Manner::kAll ? static_cast<Source&>(watched) : share, job_.threads,
+          replaces || step.manner == Manner::kAll, loss_.number != 0, tally_);
 }
 
 // Only a whole backup shows whether it has their pages, or their keys at all.

@@ -80,8 +80,8 @@ inline bool may_be_stream_of(Bytes archiver, uint64_t id) {
 struct ListedStream {
   // With one of these as its id, an entry promises nothing, and `basis` is the id of a stream that has ended.
   //
-  // It kept up until the shard lost its index or was split, and the next one has not fallen behind. Or it still
-  // flows and keeps up, though folding does not wait for it.
+  // It kept up until the shard lost its index or was split, and the next one has not fallen behind. Or it
+  // still flows and keeps up, though folding does not wait for it.
   static constexpr uint64_t kBridge = 0;
   // It has all that was committed before the last accepted loss, in which the shard has kept its index.
   static constexpr uint64_t kWitness = 1;

@@ -196,7 +196,9 @@ class Search {
         .is_made_for_restore = world.etcd.is_made_for_restore};
     // Without a loss, an operator may take keys back on purpose.
     if (!situation.has_had_a_loss) return;
-    Files files{.backup_id = kBackupId, .backup = {{.pass = world.backup_is_newer ? 3U : 1U}}, .are_of_one_cluster = true};
+    Files files{.backup_id = kBackupId,
+                .backup = {{.pass = world.backup_is_newer ? 3U : 1U}},
+                .are_of_one_cluster = true};
     if (order.archive) {
       files.archive = {{.pass = 2}};
       files.archived = kChoices[world.archive_prefixes];
@@ -265,7 +267,8 @@ class Search {
                          const Situation& situation) const {
     const bool is_archived = is_in(before.etcd.listed) && !order.without_archive;
     if (serves(before)) {
-      // With no loss open, and none of a recovery's words, the operator asks for the deleted keys of a backup.
+      // With no loss open, and none of a recovery's words, the operator asks for the deleted keys of a
+      // backup.
       const bool is_asked_for = before.stage == Stage::kNoLoss && !order.without_archive && !is_archived &&
                                 !before.etcd.has_loaded_the_backup && before.value == 0;
       if (before.value != after.value && !is_asked_for)

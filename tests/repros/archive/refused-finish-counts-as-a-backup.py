@@ -2,11 +2,11 @@
 # Marks: test
 """With `--other-keys absent`, the keys that are not archived are absent after a cold start (docs/archive.md).
 
-After a loss the operator tries `restore --finish`, which is refused, and then restores the archive, which
+After a loss the operator tries `restore --finish`, which is refused, and then restores the archive and
 ends the loss. Later the power fails. The control leaves the refused command out.
 """
 
-from lib.archived import ARCHIVERS, Archived
+from lib.archived import Archived, beside
 from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
@@ -22,7 +22,7 @@ with Archived(shards=2, memory="512MiB") as cluster:
         cluster.boot(node)
     cluster.accept_loss()
     refused = CONTROL or cluster.run("restore", "--finish").returncode == 1
-    cluster.must("restore", *ARCHIVERS.values(), "--keep-existing")
+    cluster.must("restore", "--finish", "--without-backup", *beside())
     until(lambda: cluster.run("put", "inventory:bo", "stick", "--sync").returncode == 0, 30, "syncs work")
     assert refused and cluster.run("put", "match:1", "tick").returncode == 0
     cluster.archive("inventory:")  # By its end the views list the streams.

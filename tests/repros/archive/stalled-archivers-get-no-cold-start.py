@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A power cut that follows a successful sync needs no operator, also if the archivers had stalled shortly
 before.
 

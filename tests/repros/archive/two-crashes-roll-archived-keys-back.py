@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """After more than m servers crash, keys answer "lost" and never an old value until an operator has decided.
 
 Items: L1, C1, P2 and P17. The archive is set up with `--other-keys backup`, so the operator has given nothing

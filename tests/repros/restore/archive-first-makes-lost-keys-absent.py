@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Until the backup's restore has finished, no lost key answers "absent" or takes a write (docs/recovery.md).
 
 The cluster archives one prefix with `--other-keys absent`, as in docs/archive.md, and takes backups. Two

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A restore works in a cluster that once accepted a loss which cost some shard no key (docs/recovery.md).
 
 Two servers die and take a segment of shard 1, whose matches have all ended. The operator accepts that, and

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """`restore --at` does not undo half of a transaction unasked, just as the restore after a loss does not.
 
 Items: L59 and P38. Ann sells her sword to Bo in one transaction. The operator puts Ann back, with the command

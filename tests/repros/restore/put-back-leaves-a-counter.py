@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """`restore --at --key NAME` puts a counter back, or says that it cannot (docs/archive.md).
 
 A sync takes a counter's name for all its parts, and the operator names it in the same way. In the control the

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """The restore after a loss of some keys leaves each transaction whole or not at all, or refuses and names it.
 
 Items: L57, P38 and P135. Ann has 2,000 swords at the backup. Each then goes to Bo in a transaction. Two

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A restore with --overwrite takes a counter back to the backup's sum.
 
 There is no fault. A counter has a part for each client, and the restore judges each part as a key of its own.

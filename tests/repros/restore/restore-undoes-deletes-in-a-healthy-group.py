@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """The restore after a loss brings back only lost keys, and none whose delete a surviving server still knows
 of.
 

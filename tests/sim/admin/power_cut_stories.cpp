@@ -3,6 +3,7 @@
 
 #include "admin/admin.h"
 #include "admin/cold_start.h"
+#include "format/pass_words.h"
 #include "sim/archives.h"
 #include "sim/splits.h"
 #include "sim/transaction/market.h"
@@ -468,6 +469,19 @@ void the_power_may_fail_just_after_a_split(Stage& stage) {
     expect(may_start_cold(stage), "a cut needs no operator");
 }
 
+void a_sync_waits_until_its_stream_is_listed(Stage& stage) {
+  archive_some(stage);
+  for (ArchiverProcess& each : stage.archivers) stage.hold(stage.keeper(), each);
+  stage.put(stage.client(), "sword", "sharp");
+  stage.await("the archive counts as behind", [&] { return !may_start_cold(stage); });
+  const RegionOffset at = PassWords::at(Directory(stage.view().geometry()), ShardId{0});
+  const auto saved = [&] { return load<PassWords>(&stage.home().region()[at]).saved.number; };
+  const uint64_t before = saved();
+  for (ArchiverProcess& each : stage.archivers) stage.release(stage.keeper(), each);
+  stage.await("syncs succeed before folding trusts the stream again", [&] { return saved() > before; }, 1s);
+  expect(may_start_cold(stage), "a cut needs no operator");
+}
+
 void the_archivers_die_in_a_cold_start(Stage& stage) {
   archive_some(stage);
   const uint64_t loss = lose_the_index(stage);
@@ -644,6 +658,10 @@ std::vector<Story> power_cut_stories() {
       {"ThePowerMayFailJustAfterASplit",
        the_power_may_fail_just_after_a_split,
        {.fold_age_ms = 10, .slots = 256, .part_slots = 64, .most_splits = 2}},
+      {"ASyncWaitsUntilItsStreamIsListed",
+       a_sync_waits_until_its_stream_is_listed,
+       {},
+       {"sync_before_its_listing"}},
       {"TheArchiversDieInAColdStart", the_archivers_die_in_a_cold_start, {}, {"bridge_outlasts_a_gap"}},
       {"StreamsWitnessALossOfBlocks",
        a_shard_loses_blocks_beside_its_streams<false>,
