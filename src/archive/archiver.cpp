@@ -89,7 +89,9 @@ Receipt Archiver::take(const Session& session, Bytes message, Time arrived) {
   if (horizon.is_entangled()) receipt.pace = horizon.is_awaited() ? Pace::kHurry : Pace::kEachPass;
   if (receipt.pace == Pace::kSeldom && horizon.has_outgrown(cluster.line)) receipt.pace = Pace::kEachPass;
   const Line::Shard* found = cluster.line.find(session.source.slice.shard);
-  if (found == nullptr || found->stream != receipt.last.stream) return receipt;
+  const bool is_named = found != nullptr && found->stream == receipt.last.stream;
+  session.shard->footprint = files.footprint(is_named);
+  if (!is_named) return receipt;
   const Line::Shard line = *found;
   shared.unlock();
 
@@ -97,7 +99,21 @@ Receipt Archiver::take(const Session& session, Bytes message, Time arrived) {
   const bool removed = files.remove_superseded(line, settings_.retention_ms);
   session.shard->oldest_ms = files.all().front().head.base_number;
   if (removed) forget_old_lines(cluster);
-  return receipt;
+
+  const Room::Need need = need_of(cluster, *session.shard);
+  if (need != Room::Need::kNothing) receipt.wants_base = 1;
+  if (need != Room::Need::kNewStream || TESSERA_MUTANT(archiver_spends_its_reserve)) return receipt;
+  complain("its disk is nearly full, so syncs wait until it has all keys again", arrived);
+  return {};
+}
+
+Room::Need Archiver::need_of(Cluster& cluster, const Shard& own) {
+  // Files that are retained do not go with the next base.
+  if (settings_.retention_ms != 0) return Room::Need::kNothing;
+  Room room(disk_.free_bytes(), settings_.slack_bytes);
+  const std::scoped_lock shared(cluster.mutex);
+  for (const auto& [id, shard] : cluster.shards) room.count(shard.footprint);
+  return room.need_of(own.footprint);
 }
 
 // etcd has a note too, but it may be out now, or come back older.
@@ -117,8 +133,7 @@ void Archiver::make_room(const Session& session) {
   ShardFiles& files = *session.shard->files;
   const std::scoped_lock writing(cluster.writing);
   const Line line = cluster.line_files.recover();
-  const Line::Shard* own = line.find(session.source.slice.shard);
-  const size_t spare = own != nullptr ? files.count_spare(*own) : 0;
+  const size_t spare = files.count_spare(line.find(session.source.slice.shard));
   if (spare == 0 || TESSERA_MUTANT(full_archiver_frees_nothing)) return;
   {
     const std::scoped_lock shared(cluster.mutex);

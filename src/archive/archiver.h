@@ -46,6 +46,7 @@ class Archiver {
     uint64_t sessions = 0;                // Only the last may add batches.
     uint64_t times_full = 0;              // As of when it last made room.
     std::atomic<uint64_t> oldest_ms = 0;  // No file of it is older.
+    Footprint footprint;                  // Under the cluster's mutex.
   };
   struct Cluster {
     Cluster(Disk& disk, uint64_t id) : line_files(disk, id) { line = line_files.recover(); }
@@ -69,6 +70,7 @@ class Archiver {
   Session admit(const Hello& hello);
   Receipt take(const Session& session, Bytes message, Time arrived);
   void note_backup(const Session& session);
+  Room::Need need_of(Cluster& cluster, const Shard& own);
   static void make_room(const Session& session);
   static bool check_line(Cluster& cluster, bool lacks_batches);
   static void draw_line(Cluster& cluster, Time now);

@@ -38,6 +38,8 @@ class Disk {
     write(file, offset, bytes);
     sync(file);
   }
+  // How much more it would take.
+  virtual uint64_t free_bytes() { return INT64_MAX; }
   // Throws unless the next start would find this very file.
   virtual void require_in_place(const std::string& /*file*/) {}
   // Makes the next reads of the file come from the medium, as they would after a power cut.

@@ -36,8 +36,12 @@ void read_head(Disk& disk, File& file) {
 void File::add(const BatchHeader& header) {
   head.last = header;
   head.synced_bytes += sizeof header + header.payload_bytes;
-  if (!header.has(BatchHeader::kEndsBase)) return;
-  head.base_bytes = head.synced_bytes;
+  if (!header.has(BatchHeader::kEndsBase)) {
+    if (!header.has(BatchHeader::kOfBase) && !header.has(BatchHeader::kBeginsBase))
+      change_bytes += sizeof header + header.payload_bytes;
+    return;
+  }
+  head.base_bytes = head.synced_bytes - change_bytes;
   head.base_number = header.number;
 }
 

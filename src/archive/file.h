@@ -18,8 +18,8 @@ struct FileHead {
   uint64_t version = kVersion;
   Source source;
   uint64_t synced_bytes = kFirstBatchAt;
-  uint64_t base_bytes = 0;   // Where its base ends, or 0 if it has not,
-  uint64_t base_number = 0;  // and the number of the batch that ends it.
+  uint64_t base_bytes = 0;   // 0 until its base has ended, and then that without the changes in between.
+  uint64_t base_number = 0;  // Of the batch that ends it.
   BatchHeader last;
 };
 
@@ -28,6 +28,7 @@ struct File {
   std::string name;
   FileHead head;
   bool damaged = false;  // Then the head means nothing.
+  uint64_t change_bytes = 0;  // Of the passes that this process has added.
 
   // Moves the head past the next batch.
   void add(const BatchHeader& header);

@@ -37,11 +37,19 @@ Receipt ShardFiles::receipt() const {
   if (files_.empty() || is_overwritten()) return {};
   const std::span<const File> current = current_files(files_);
   if (current.empty() || &current.back() != &files_.back()) return {.last = files_.back().head.last};
-  uint64_t bytes = 0;
-  for (const File& file : current) bytes += file.head.synced_bytes;
-  const bool wants_base =
-      bytes > (2 * current.front().head.base_bytes) + slack_bytes_ || current.front().serial <= distrusted_;
+  const Footprint own = footprint(true);
+  const bool wants_base = own.current > (2 * own.base) + slack_bytes_ || current.front().serial <= distrusted_;
   return {.last = files_.back().head.last, .has_base = 1, .wants_base = static_cast<uint16_t>(wants_base)};
+}
+
+Footprint ShardFiles::footprint(bool is_named) const {
+  const std::span<const File> current = current_files(files_);
+  Footprint footprint{.base = current.empty() ? 0 : current.front().head.base_bytes};
+  for (const File& file : current) footprint.current += file.head.synced_bytes;
+  for (const File& file : files_) {
+    if (!is_named && file.head.last.stream == last_stream()) footprint.fresh += file.head.synced_bytes;
+  }
+  return footprint;
 }
 
 uint64_t ShardFiles::base_number() const {
@@ -168,17 +176,21 @@ bool ShardFiles::remove_superseded(const Line::Shard& line, uint64_t retention_m
   return files_.size() != had;
 }
 
-size_t ShardFiles::count_spare(const Line::Shard& line) const {
+size_t ShardFiles::count_spare(const Line::Shard* line) const {
   std::span<const File> spare;
-  for (size_t i = 0; i < files_.size(); ++i) {
+  for (size_t i = 0; line != nullptr && i < files_.size(); ++i) {
     const BatchHeader& last = files_[i].head.last;
-    if (last.stream != line.stream) continue;
+    if (last.stream != line->stream) continue;
     spare = all().subspan(i + 1);
-    if (last.has(BatchHeader::kEntangled) && last.number > std::max(line.top, line.last_batch)) break;
+    if (last.has(BatchHeader::kEntangled) && last.number > std::max(line->top, line->last_batch)) break;
   }
   const auto has_base = [](const File& file) { return file.head.base_bytes != 0; };
-  return std::ranges::any_of(spare, has_base) && std::ranges::none_of(spare, &File::damaged) ? spare.size()
-                                                                                             : 0;
+  if (std::ranges::any_of(spare, has_base)) return std::ranges::none_of(spare, &File::damaged) ? spare.size() : 0;
+  // A first base that has met many changes.
+  const bool is_first = !files_.empty() && !files_.back().damaged && files_.back().head.last.stream != 0 &&
+                        first_base_of(files_, last_stream()) == 0 &&
+                        (line == nullptr || line->stream != last_stream());
+  return is_first && files_.back().change_bytes > slack_bytes_ / 16 ? 1 : 0;
 }
 
 void ShardFiles::remove_last(size_t count) {

@@ -3,6 +3,7 @@
 
 #include "archive/file.h"
 #include "archive/line.h"
+#include "archive/room.h"
 
 namespace tessera::archiver {
 
@@ -23,9 +24,11 @@ class ShardFiles {
   // Removes the files that are needed neither for this line nor for those of the time before it. It returns
   // whether there were any.
   bool remove_superseded(const Line::Shard& line, uint64_t retention_ms);
-  // How many of the last files have nothing that a sync has confirmed, if there is a whole base among them.
-  // They pile up while another shard is out, since `line` then stays the latest.
-  size_t count_spare(const Line::Shard& line) const;
+  // `is_named` says that the last line has the last stream.
+  Footprint footprint(bool is_named) const;
+  // How many of the last files have nothing that a sync has confirmed, if a new stream would need less room.
+  // They pile up while another shard is out, since `line` then stays the latest. It may be null.
+  size_t count_spare(const Line::Shard* line) const;
   // The keeper then begins a new stream.
   void remove_last(size_t count);
   std::span<const File> all() const { return files_; }

@@ -15,6 +15,7 @@ class Disk final : public archiver::Disk {
   void truncate(const std::string& file, uint64_t size) override;
   void sync(const std::string& file) override;
   void remove(const std::string& file) override;
+  uint64_t free_bytes() override { return capacity - std::min(capacity, used()); }
 
   // Each sector that has changed since its file's last sync is left old or new, and so is each file's size.
   void lose_power(Dice& dice);
@@ -27,7 +28,7 @@ class Disk final : public archiver::Disk {
 
   // After so many more changes and syncs, every one fails. The first write to fail is applied in part.
   std::optional<uint32_t> fails_after;
-  uint64_t capacity = UINT64_MAX;
+  uint64_t capacity = INT64_MAX;
   bool is_silent = false;  // To a restore.
 
  private:
@@ -69,6 +70,7 @@ class ArchiverProcess final : public Process {
   ArchivedKeys beside_a_bad_disk(ArchiverProcess& other, const View& view);
 
   Disk disk;
+  uint64_t slack_bytes = 0;
   uint64_t retention_ms = 0;
 
  private:

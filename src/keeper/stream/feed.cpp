@@ -12,10 +12,11 @@ constexpr Duration kPatience = 10s;
 constexpr Duration kBackupAway = 1s;
 constexpr Duration kRingLasts = 3s;
 constexpr Duration kBetweenDials = 100ms;
-constexpr uint64_t kUsualMessageBytes = 4 * kMiB;
-static_assert(kUsualMessageBytes + sizeof(archiver::Progress) + sizeof(BatchHeader) +
-                  archiver::kMaxPayloadBytes <=
-              archiver::kMaxMessageBytes);
+// An archiver takes one message in the time of two syncs of its disk.
+constexpr uint64_t kMessageBytes = sizeof(BatchHeader) + archiver::kMaxPayloadBytes;
+static_assert(sizeof(archiver::Progress) + kMessageBytes <= archiver::kMaxMessageBytes);
+// Beyond its share, a base goes on only while less than this is queued, so that syncs wait little for it.
+constexpr uint64_t kShortQueueBytes = 2 * kMiB;
 constexpr uint64_t kMostQueuedBytes = 256 * kMiB;
 
 uint64_t bytes_of_batch(const Payload& payload) { return sizeof(BatchHeader) + payload.bytes->size(); }
@@ -67,14 +68,21 @@ void Feed::begin_pass() {
   open_pass_ = {passes_.begun, receipt_.clock, receipt_.now + ((owner_.env().now() - receipt_at_) * 8 / 9)};
 }
 
+uint64_t Feed::most_queued_bytes() const { return std::min(4 * owner_.view().log_bytes(), kMostQueuedBytes); }
+
 void Feed::add(std::span<const Payload> payloads) {
-  if (queued_bytes_ > std::min(4 * owner_.view().log_bytes(), kMostQueuedBytes))
-    break_off("too much waits for it", kBetweenDials);
+  if (queued_bytes_ > most_queued_bytes()) break_off("too much waits for it", kBetweenDials);
   if (!flows() || payloads.empty()) return;
+  const uint64_t before = queued_bytes_;
   for (const Payload& payload : payloads)
     queue(payload, TESSERA_MUTANT(batches_share_a_number) ? BatchHeader::kEndsPass : BatchHeader::kNone,
           passes_.begun);
   queue_.back().mark |= BatchHeader::kEndsPass;
+  // If the next message is full too, the archiver takes all that it can. The base then gets what the changes
+  // leave, since more would end the stream.
+  if (scan_ && before < std::min(2 * kMessageBytes, most_queued_bytes() / 4) &&
+      !TESSERA_MUTANT(base_gets_no_share))
+    share_end_ = scan_->bytes_read() + (queued_bytes_ - before);
 }
 
 void Feed::vouch_for_pass(uint64_t rewinds, bool awaited) {
@@ -101,6 +109,7 @@ void Feed::tell_of_backup() {
 
 void Feed::begin_base() {
   scan_ = std::make_shared<BaseScan>();
+  share_end_ = 0;
   const Spec& spec = owner_.view().spec;
   // The feed ends at the next step if the prefixes have changed.
   const bool has_label = start_.backup == 0 && hash_of_prefixes(spec) == source_.prefixes;
@@ -108,8 +117,10 @@ void Feed::begin_base() {
 }
 
 bool Feed::scan_due() const {
-  return scan_ && !scan_->finished() && connected_ &&
-         queued_bytes_ < std::min(owner_.view().log_bytes(), kUsualMessageBytes / 2);
+  if (!scan_ || scan_->finished() || !connected_) return false;
+  return queued_bytes_ < (scan_->bytes_read() < share_end_
+                              ? most_queued_bytes() / 2
+                              : std::min(most_queued_bytes() / 16, kShortQueueBytes));
 }
 
 Task<bool> Feed::scan_more(SegmentTable& segments) {
@@ -200,10 +211,11 @@ void Feed::send_batches(archiver::Pipe& pipe) {
   archiver::Progress progress;
   std::vector<Bytes> parts{bytes_of(progress)};
   auto batch = queue_.begin();
-  for (uint64_t bytes = 0; batch != queue_.end() && bytes < kUsualMessageBytes; ++batch) {
+  for (uint64_t bytes = 0; batch != queue_.end(); ++batch) {
+    bytes += bytes_of_batch(batch->payload);
+    if (bytes > kMessageBytes) break;
     headers.push_back(header_of(*batch, headers.empty() ? *previous_ : headers.back().checksum));
     parts.insert(parts.end(), {bytes_of(headers.back()), *batch->payload.bytes});
-    bytes += bytes_of_batch(batch->payload);
   }
   progress = batch != queue_.end() ? batch->progress : progress_;
   progress.stride = tells_of_backup_ ? archiver::kBackedUp : stride_;

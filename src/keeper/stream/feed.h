@@ -70,6 +70,8 @@ class Feed {
   void tell_of_backup();
 
   bool scan_due() const;
+  // Whether its base has yet to read as much as the last pass brought. The next pass waits for that.
+  bool is_owed() const { return scan_due() && scan_->bytes_read() < share_end_; }
   Task<bool> scan_more(SegmentTable& segments);
   // Ends the stream. A new one begins after that pause, once the archiver answers.
   void break_off(const std::string& why, Duration pause);
@@ -87,6 +89,7 @@ class Feed {
   void queue(Payload payload, uint32_t mark, uint64_t number);
   void queue_base(Payload payload, uint32_t mark = 0);
   std::string name() const { return (start_.backup != 0 ? "the backup at " : "archiver ") + start_.address; }
+  uint64_t most_queued_bytes() const;
   void drop_stream(const std::string& why);
   void begin_base();
   archiver::BatchHeader header_of(const Queued& batch, uint64_t previous) const;
@@ -122,6 +125,7 @@ class Feed {
   archiver::Progress progress_;
   archiver::Stride stride_;
   std::shared_ptr<BaseScan> scan_;
+  uint64_t share_end_ = 0;  // In the bytes that it has read.
   Signal queued_{owner_.env()};
   std::optional<Scope> connection_;
 };

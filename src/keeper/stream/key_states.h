@@ -18,10 +18,13 @@ Task<bool> look_up_keys(ShardOwner& owner, SegmentTable& segments, std::span<con
 class BaseScan {
  public:
   bool finished() const { return next_ == kEndOfIndex; }
+  // Of slots and records, whether or not their keys are kept.
+  uint64_t bytes_read() const { return bytes_read_; }
   Task<bool> read_more(ShardOwner& owner, SegmentTable& segments, KeyStates& states);
 
  private:
   IndexPoint next_;
+  uint64_t bytes_read_ = 0;
   Epoch epoch_{};  // Of the last step.
   std::optional<Leftovers> leftovers_;
 };

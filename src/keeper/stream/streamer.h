@@ -51,9 +51,10 @@ class Streamer {
   void write_word(const Copy& copy, size_t offset, Bytes bytes);
   void write_saved(uint64_t number);
   void tell_clients();
-  bool any_flows() const {
-    return std::ranges::any_of(feeds_, &Feed::flows) || std::ranges::any_of(backups_.feeds(), &Feed::flows);
+  bool any_feed(bool (Feed::*is)() const) const {
+    return std::ranges::any_of(feeds_, is) || std::ranges::any_of(backups_.feeds(), is);
   }
+  bool any_flows() const { return any_feed(&Feed::flows); }
   void note_backup();
   bool is_promised(const ListedStream& stream) const;
   std::vector<ListedStream> streams_to_list();

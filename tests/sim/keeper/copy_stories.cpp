@@ -219,6 +219,45 @@ void an_outage_outlasts_the_disks_room(Stage& stage) {
   expect(player.restore({disk}) == "sword and cap", "the archiver has caught up");
 }
 
+// The first archiver answers one message for each so many puts, and so changes are always queued for it.
+void write_while_it_lags(Stage& stage, Player& player, int messages, int puts) {
+  const ArchiverProcess& slow = stage.archivers[0];
+  stage.hold(slow, stage.keeper());
+  for (; messages > 0; --messages) {
+    for (int put = 0; put < puts; ++put) {
+      player.put(0, fmt::format("{:600}", put));
+      stage.world.run_for(25ms);
+    }
+    stage.hold(stage.keeper(), slow);
+    stage.release(slow, stage.keeper());
+    stage.world.run_for(1ms);
+    stage.hold(slow, stage.keeper());
+    stage.release(stage.keeper(), slow);
+  }
+  stage.release(slow, stage.keeper());
+}
+
+void a_base_meets_a_steady_load(Stage& stage) {
+  Player player(stage);
+  write_while_it_lags(stage, player, 60, 8);
+  expect(stage.archivers[0].disk.used() < 150 * kKiB, "bases end under the load, and free the earlier files");
+}
+
+void a_burst_outlasts_the_disks_room(Stage& stage) {
+  Player player(stage);
+  ArchiverProcess& small = stage.archivers[0];
+  small.kill();
+  small.slack_bytes = 128 * kKiB;
+  small.disk.capacity = 256 * kKiB;
+  small.start();
+  player.save(1, "cap");
+  player.save(0, "stick");
+  write_while_it_lags(stage, player, 25, 30);
+  expect(player.restore({small.disk}).ends_with(" and cap"), "the full disk has what was synced");
+  player.save(0, "sword");
+  expect(player.restore({small.disk}) == "sword and cap", "the archiver has caught up");
+}
+
 // The archiver's process dies at some step of its disk, and the power fails just after its restart.
 void an_archiver_dies_before_it_syncs_a_line(Stage& stage) {
   Player player(stage);
@@ -271,6 +310,11 @@ std::vector<Story> copy_stories() {
        an_outage_outlasts_the_disks_room<true>,
        kTwoGroups,
        {"full_archiver_frees_nothing"}},
+      {"ABaseMeetsASteadyLoad", a_base_meets_a_steady_load, kTwoGroups, {"base_gets_no_share"}},
+      {"ABurstOutlastsAnArchivesRoom",
+       a_burst_outlasts_the_disks_room,
+       kTwoGroups,
+       {"archiver_spends_its_reserve"}},
       {"AnArchiverDiesBeforeItSyncsALine",
        an_archiver_dies_before_it_syncs_a_line,
        kTwoGroups,
