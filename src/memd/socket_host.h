@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "memd/backlog.h"
 #include "memd/crew.h"
 #include "memserver/server.h"
 
@@ -35,6 +36,7 @@ class SocketHost {
   void on_event(memserver::Workspace& workspace, int fd, uint32_t events);
 
   memserver::Server& server_;
+  Backlog::Sum backlogs_ = 0;
   std::unique_ptr<Slots> slots_;
   std::unique_ptr<Crew> workers_;
   std::unique_ptr<Crew> probes_;
