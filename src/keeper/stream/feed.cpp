@@ -128,7 +128,7 @@ Task<bool> Feed::scan_more(SegmentTable& segments) {
   Payloads payloads;
   KeyStates states(owner_.view(), start_.backup == 0 ? &payloads : nullptr,
                    start_.backup != 0 ? &payloads : nullptr);
-  if (!co_await scan->read_more(owner_, segments, states)) co_return false;
+  if (!co_await scan->read_more(owner_, segments, states, share_end_)) co_return false;
   if (scan != scan_) co_return true;
   if (states.has_guards()) entangle();
   for (Payload& payload : payloads.take()) queue_base(std::move(payload));

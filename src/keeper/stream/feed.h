@@ -43,6 +43,8 @@ class Feed {
   uint64_t saved_pass() const;
   // For how long the oldest batch has waited.
   Duration delay() const { return queue_.empty() ? 0ns : owner_.env().now() - queue_.front().since; }
+  // Whether the last pass has left a part of the log for the next.
+  bool trails_the_log() const { return passes_.whole < passes_.queued; }
   // Whether its stream has had no gap, and the archiver is no more than that late with any answer.
   bool keeps_up(Duration slack) const;
 
