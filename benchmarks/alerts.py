@@ -192,7 +192,7 @@ def a_server_runs_out_of_cpu(drill: Drill) -> None:
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[:1])
     for number in range(6):
-        tessera("ok-to-stop", drill.address(f"memd-{number}"), "--wait")
+        tessera("ok-to-stop", drill.address(f"memd-{number}"), "--wait", "--without-drain")
         drill.signal(signal.SIGKILL, f"memd-{number}")
         drill.start(f"memd-{number}")
     os.sched_setaffinity(0, cores[1:])

@@ -1,5 +1,7 @@
 #include "admin/ok_to_stop.h"
 
+#include "admin/servers.h"
+
 namespace tessera {
 
 std::optional<std::string> find_objection(const ClusterStatus& status, const ControlStatus& control,
@@ -17,6 +19,12 @@ std::optional<std::string> find_objection(const ClusterStatus& status, const Con
   if (status.unattended_shards() > 0) return "some shards have no keeper";
   if (awaits_keeper) return control.obstacle().value_or("no keeper has vouched for some servers lately");
   return control.obstacle();
+}
+
+bool needs_drain(const ClusterStatus& status, const ServerStatus& server) {
+  // One that has no data may get some at any moment.
+  const bool may_have_data = server.holds_data || (!server.draining && !server.voter);
+  return status.geometry.m == 1 && may_have_data && server.reachable && can_drain(status, server.address);
 }
 
 }  // namespace tessera

@@ -10,4 +10,7 @@ namespace tessera {
 std::optional<std::string> find_objection(const ClusterStatus& status, const ControlStatus& control,
                                           const ServerStatus& server);
 
+// Whether its stop would leave no protection for a crash, although a drain could keep that.
+bool needs_drain(const ClusterStatus& status, const ServerStatus& server);
+
 }  // namespace tessera

@@ -260,6 +260,16 @@ Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patie
                                std::move(patience));
 }
 
+bool can_drain(ClusterStatus status, const std::string& address) {
+  set_draining({address}, false, status.spec);
+  Spec spec = status.spec;
+  const SpecEdit change = [&](Spec& edited) {
+    note_memory(status, {}, edited);
+    return set_draining({address}, true, edited);
+  };
+  return !checked(find_weakness, status, change)(spec) && !find_fault(spec);
+}
+
 Task<Verdict> undo_drain(Operator& admin, Addresses addresses, Patience patience) {
   const auto step = [](const ClusterStatus&, const std::string& address, const ServerStatus* server) {
     return server == nullptr || server->draining ? undone(address + " was drained again meanwhile") : Step{};

@@ -15,6 +15,8 @@ Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std:
 
 // Moves all data off the servers, at full protection.
 Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patience);
+// Whether that would be accepted for this server, or would be if it were not draining already.
+bool can_drain(ClusterStatus status, const std::string& address);
 Task<Verdict> undo_drain(Operator& admin, Addresses addresses, Patience patience);
 
 // Takes servers out of the cluster that are drained, or dead and rebuilt. Once it has succeeded, no shard

@@ -1,6 +1,7 @@
 // Commands that change which servers a cluster has.
 #include <algorithm>
 
+#include "admin/planned_stop.h"
 #include "admin/servers.h"
 #include "admin/split.h"
 #include "cli/commands.h"
@@ -20,6 +21,7 @@ struct Options {
   std::vector<std::string> voters;
   std::vector<std::string> racks;
   std::optional<uint32_t> group;
+  std::string listen = "127.0.0.1:7100";
   bool undo = false;
   uint32_t shards = 0;
   Waiting waiting;
@@ -84,6 +86,17 @@ void split(const Options& options) {
               : "Splitting. Run this again without --no-wait to spread the new shards over the groups.\n");
 }
 
+void before_stop(const Options& options) {
+  Admin admin(keeper::require_config_with_etcd());
+  admin.run([&](Operator& as) { return prepare_to_stop(as, options.listen, options.waiting.patience()); });
+  std::cout << options.listen << " can be stopped now.\n";
+}
+
+void after_start(const Options& options) {
+  Admin admin(keeper::require_config_with_etcd());
+  admin.run([&](Operator& as) { return finish_restart(as, options.listen, options.waiting.patience(kBriefWait)); });
+}
+
 std::string check_address(const std::string& text) {
   return is_address(text) ? "" : "'" + text + "' is not host:port";
 }
@@ -97,6 +110,19 @@ CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::
       ->check(check_address);
   command.callback([options, run] { run(*options); });
   return command;
+}
+
+// It takes the server's own flags, so that a unit needs them only once.
+void add_hook(CLI::App& app, const std::string& name, const std::string& help,
+              const std::shared_ptr<Options>& options, void (*run)(const Options&)) {
+  CLI::App& command = add_cluster_command(app, "Administration", name, help);
+  command.add_option("--listen", options->listen, "The server's address. Its other flags are ignored")
+      ->type_name("HOST:PORT")
+      ->capture_default_str()
+      ->check(check_address);
+  command.allow_extras();
+  options->waiting.add_timeout_option(command);
+  command.callback([options, run] { run(*options); });
 }
 
 }  // namespace
@@ -129,6 +155,9 @@ void add_server_commands(CLI::App& app) {
 
   options->waiting.add_timeout_option(add_server_command(
       app, "remove-server", "Forget servers that are drained, or dead and rebuilt", options, remove));
+
+  add_hook(app, "before-stop", "Wait until a server can be stopped, and drain it if need be", options, before_stop);
+  add_hook(app, "after-start", "Undo the drain of before-stop", options, after_start);
 
   CLI::App& halve = add_cluster_command(app, "Administration", "split", "Split the shards, while they serve");
   halve

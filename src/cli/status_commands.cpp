@@ -16,6 +16,7 @@ struct Options {
   bool shards = false;
   std::string address;
   bool wait = false;
+  bool without_drain = false;
   Waiting waiting;
 };
 
@@ -56,9 +57,19 @@ void ok_to_stop(const Options& options) {
   const auto objection = [&](const ClusterStatus& status) {
     return find_objection(status, admin.control(status).value(), require_server(status, options.address));
   };
-  if (options.wait) {
-    options.waiting.until(admin, objection);
-  } else if (const auto reason = objection(admin.status())) {
+  const auto holds_up = [&](const ClusterStatus& status) {
+    return !options.without_drain && needs_drain(status, require_server(status, options.address));
+  };
+  const auto awaited = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    if (auto reason = objection(status)) return reason;
+    if (require_server(status, options.address).draining && holds_up(status)) return "its drain has yet to end";
+    return std::nullopt;
+  };
+  const ClusterStatus status = options.wait ? options.waiting.until(admin, awaited).value() : admin.status();
+  std::optional<std::string> reason = options.wait ? std::nullopt : awaited(status);
+  if (!reason && holds_up(status))
+    reason = "one crash during its rebuild would lose data, so run `tessera drain " + options.address + "` first";
+  if (reason) {
     std::cout << "No: " << *reason << ".\n";
     throw CLI::RuntimeError(kNotApplied);
   }
@@ -93,7 +104,9 @@ void add_status_commands(CLI::App& app) {
   CLI::App& ask =
       add_cluster_command(app, kGroup, "ok-to-stop", "Exit with 0 if a server can be stopped now, or 1");
   ask.add_option("SERVER", options->address, "Its address")->required();
-  ask.add_flag("--wait", options->wait, "Wait until the answer is yes");
+  ask.add_flag("--wait", options->wait, "Wait until the answer is yes, or only a drain is missing");
+  ask.add_flag("--without-drain", options->without_drain,
+               "Say yes although one crash could then lose data, which a drain would prevent");
   options->waiting.add_timeout_option(ask);
   ask.callback([options] { ok_to_stop(*options); });
 

@@ -1,5 +1,6 @@
 // Servers come and go under load.
 #include <csignal>
+#include <mutex>
 #include <set>
 
 #include "cli/helpers.h"
@@ -116,7 +117,7 @@ TEST(Membership, ARollingRestartFailsNoOperation) {
     const Load load(cluster);
     for (int i = 0; i < 6; ++i) {
       const std::string node = "memd-" + std::to_string(i);
-      ASSERT_THAT(awaited(cluster, {"ok-to-stop", cluster.address(node), "--wait"}), succeeds());
+      ASSERT_THAT(awaited(cluster, {"ok-to-stop", cluster.address(node), "--wait", "--without-drain"}), succeeds());
       cluster.restart(node);
     }
     for (const char* node : {"keeper-0", "keeper-1"}) {
@@ -128,6 +129,41 @@ TEST(Membership, ARollingRestartFailsNoOperation) {
     ASSERT_THAT(awaited(cluster, {"wait"}), succeeds());
   }
   data.verify();
+}
+
+TEST(Membership, ServersThatAreRestartedTogetherAreDrainedInTurn) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  {
+    std::mutex rig;
+    std::vector<std::jthread> machines;
+    for (const char* node : {"memd-0", "memd-1", "memd-2"}) {
+      machines.emplace_back([&, node, address = cluster.address(node)] {
+        ASSERT_THAT(cluster.tessera({"before-stop", "--listen", address, "--memory", "1GiB", "--timeout-s", "180"}),
+                    succeeds());
+        const std::scoped_lock held(rig);
+        EXPECT_FALSE(server_in(cluster.status(), address).at("holds_data"));
+        cluster.restart(node);
+        EXPECT_THAT(awaited(cluster, {"after-start", "--listen", address}), succeeds());
+      });
+    }
+  }
+  ASSERT_THAT(awaited(cluster, {"wait"}), succeeds());
+  const json status = cluster.status();
+  for (const json& server : status.at("servers")) EXPECT_FALSE(server.at("draining"));
+  data.verify();
+}
+
+TEST(Membership, AStopWaitsForNothingIfTheServerHasEndedOrIsNoMember) {
+  const LocalCluster cluster;
+  const std::string stranger = start_servers(cluster, 6, 1).front();
+  EXPECT_THAT(awaited(cluster, {"before-stop", "--listen", stranger}), succeeds());
+  const std::string dead = cluster.address("memd-0");
+  cluster.kill("memd-0");
+  cluster.kill("etcd");
+  EXPECT_THAT(awaited(cluster, {"before-stop", "--listen", dead}), succeeds());
+  EXPECT_THAT(cluster.tessera({"before-stop", "--listen", cluster.address("memd-1"), "--timeout-s", "1"}),
+              ends_with(3, "stopped waiting"));
 }
 
 TEST(Membership, ARollingUpdateThatWaitsForReadinessLosesNothing) {
@@ -171,7 +207,9 @@ TEST(Membership, OkToStopSaysNoUntilALossIsRepaired) {
   const RestingData data(cluster);
   const json shard = cluster.status().at("shards").at(0);
   const std::string standby = shard.at("standbys").at(0);
-  EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(0, "Yes"));
+  EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(1, "tessera drain"));
+  EXPECT_THAT(awaited(cluster, {"ok-to-stop", standby, "--wait"}), ends_with(1, "tessera drain"));
+  EXPECT_THAT(cluster.tessera({"ok-to-stop", standby, "--without-drain"}), ends_with(0, "Yes"));
 
   const auto game_config = cluster.dir() / "game.toml";
   support::write_file(game_config, "secret_file = 'secret'\n[[server]]\naddress = '" + standby + "'\n");

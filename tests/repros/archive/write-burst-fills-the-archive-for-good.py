@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A disk of the size that the manual gives is enough for an archiver under any write load, and syncs work
 again once a burst has ended.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A backup succeeds while the cluster serves a load for which its links have room.
 
 Promise: P131 (docs/backup.md). One shard has 100,000 keys of 1,200 bytes, which are 115 MiB. Games make 4,000

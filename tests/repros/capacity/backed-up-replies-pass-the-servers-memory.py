@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A memory server stays within its `--memory` plus 0.4% and 64 MiB when many clients read at once.
 
 Promise: P160 (docs/configuration.md#tessera-memd). A server accepts a cgroup of just that size, where the

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Marks: open
 """A restart that `ok-to-stop` has allowed leaves the data able to survive one crash.
 
 Items: L4 and P1. The cluster has the default code, and a spare server, so a drain would be possible. The
-operator runs the second loop of docs/operations.md for one server, and another crashes just after. A refusal
+operator asks `ok-to-stop` and restarts one server, and another crashes just after. A refusal
 by ok-to-stop would be right. The control drains the server first.
 """
 
@@ -14,6 +13,7 @@ from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
 with ByHand(memory="512MiB") as cluster:
+    cluster.would_drain = True
     cluster.fill("inv:", 400_000, 1000)
     until(lambda: b" 0 B to fold" in cluster.run("status").stdout, 60, "the log is folded")
     cluster.wait_whole()

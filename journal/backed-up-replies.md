@@ -1,0 +1,19 @@
+# What a server holds for slow readers
+
+**Problem.** A connection whose socket was full kept up to 256 KiB of replies in its session, as much inside the encryption, and as much of the verbs behind them. The kernel kept up to 4 MiB more, which a cgroup counts too. With 600 clients that each got 2 MB, servers took 140 to 244 MiB beside their regions, of the 65 that they ask for. They all meet the same load, so a cgroup would kill several at once.
+
+| option | verdict |
+|---|---|
+| Ask for half a MiB more for each connection. | That is 900 MiB for 1,800 clients, and leaves the kernel's part out. |
+| Divide a budget by the number of connections. | With 1,800 clients every turn would have 7 KiB, although nothing is backed up. |
+| A fixed low `TCP_NOTSENT_LOWAT`. | Each large send would be cut short and copied, and the kernel still takes a packet of 64 KiB beyond it. |
+| Serve nobody while the budget is spent. | A few dozen paused clients would stop the server. |
+| **One sum of all that is held, which shortens turns.** | Chosen (`memd/backlog.h`). |
+
+The budget is 12 MiB. A turn moves a 32nd of what is left, between 4 and 256 KiB, and a socket with over an eighth of it unsent gets no turn. The kernel is asked once for each 4 KiB sent. The low mark is set only to get an event when a socket has drained, so that its charge ends.
+
+FIGURES
+
+**Not counted** are the bytes on their way, which TCP's windows bound, and what the kernel has received but the server has not read.
+
+The server still runs no logic for requests, and the wire is unchanged. A turn could always end between any two words, which the simulator does with turns of a few bytes. A connection that waits is cut as one with unsent replies always was: the cut holds at once, and its notice follows the replies.

@@ -1,0 +1,19 @@
+# Planned stops
+
+**Problem.** The unit and the manifests stopped a server at once, so `systemctl restart` in a loop lost data with no crash. And `ok-to-stop` said yes to a restart at `m` = 1 beside a spare server, after which one crash lost about 100 MiB of each shard.
+
+| option | verdict |
+|---|---|
+| The server puts its exit off. | It would have to know of shards, and no logic goes into a server. |
+| `ok-to-stop --wait` as the stop command. | Two machines that ask together both hear yes. It exits when etcd is down, and systemd then stops the server. At `m` = 1 it now asks for a drain. |
+| `drain` as the stop command, and `drain --undo` after each start. | A crash would undo an operator's own drain. A second machine's drain is refused while the first's runs, which looks like a group with no spare. |
+| **`before-stop` and `after-start`, with a note in etcd.** | Chosen. The note gives one server of a group its turn, and says whether its drain is to be undone. |
+
+A turn ends by what the servers show, and by no timer: another incarnation answers at that address, or the server has been removed. One with no drain also ends when the server is gone, since `ok-to-stop` then holds the next one up. If `after-start` fails, the next `before-stop` undoes the drain.
+No failure ends the wait, and the unit gives it no limit. It ends at once for a server that refuses connections, because systemd also runs the stop command after a crash, and for one that no cluster has.
+
+`ok-to-stop --without-drain` gives the former answer. The scripts and the simulator that test restarts with no drain use that, so they are as hard as before.
+
+**Cost.** At `m` = 1 a restart moves the server's data twice. A server's machine needs the configuration and a way to etcd. A whole cluster is shut down with `systemctl kill`.
+
+**Still open.** A bare signal cannot wait, and neither can a machine without the configuration. With no spare server, a restart at `m` = 1 leaves no protection until it has been rebuilt.
