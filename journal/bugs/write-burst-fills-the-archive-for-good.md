@@ -8,4 +8,4 @@
 
 **Fix.** A base [gets its share, and the archiver keeps room for one](../a-bases-share.md).
 
-**Tests.** The script, `paused-archiver-never-catches-up`, and the stories `ABaseMeetsASteadyLoad` and `ABurstOutlastsAnArchivesRoom`.
+**Tests.** The script, and the stories `ABaseMeetsASteadyLoad` and `ABurstOutlastsAnArchivesRoom`.

@@ -52,14 +52,16 @@ class Restart {
     Turn turn = Turn::decode(note_);
     if (note_.empty()) co_return co_await store({server_->address, server_->incarnation});
     if (turn.address != server_->address || (server_->reachable && turn.is_over(status_))) {
-      if (!turn.is_over(status_)) co_return "it waits until " + turn.address + " has restarted or been removed";
+      if (!turn.is_over(status_))
+        co_return "it waits until " + turn.address + " has restarted or been removed";
       co_return (co_await end(turn)).value_or("it takes its turn");
     }
     const ControlStatus control = co_await inspect_control(admin_.coordinator(), status_);
     if (Awaited objection = find_objection(status_, control, *server_)) co_return objection;
     // A spare that has just restarted is about to make a drain possible.
     for (const ServerStatus& other : status_.servers) {
-      if (other.group == server_->group && other.reachable && !other.joined && !other.draining && !other.unheard)
+      if (other.group == server_->group && other.reachable && !other.joined && !other.draining &&
+          !other.unheard)
         co_return other.address + " is joining";
     }
     if (!needs_drain(status_, *server_)) co_return std::nullopt;
@@ -118,7 +120,9 @@ class Restart {
     co_return std::nullopt;
   }
 
-  std::string key() const { return fmt::format("restart/{}/{}/", status_.geometry.cluster_id, server_->group); }
+  std::string key() const {
+    return fmt::format("restart/{}/{}/", status_.geometry.cluster_id, server_->group);
+  }
 
   // The next look shows whether it has.
   Task<Awaited> store(Turn turn) {
@@ -131,7 +135,8 @@ class Restart {
       const Verdict verdict = co_await undo_drain(admin_, {turn.address}, {.waits = false});
       if (verdict.status != TESSERA_OK) co_return verdict.message;
     }
-    const bool ended = co_await admin_.coordinator().transact({.expects = {{key(), note_}}, .erases = {key()}});
+    const bool ended =
+        co_await admin_.coordinator().transact({.expects = {{key(), note_}}, .erases = {key()}});
     co_return ended ? std::nullopt : Awaited("etcd has yet to end the turn of " + turn.address);
   }
 

@@ -1,8 +1,8 @@
 // What a service manager runs around a memory server's restart, so that planned work leaves protection for a
 // crash.
 //
-// The servers of a group take turns through a note in etcd, since two that asked together would both hear yes.
-// The note also remembers a drain that must be undone.
+// The servers of a group take turns through a note in etcd, since two that asked together would both hear
+// yes. The note also remembers a drain that must be undone.
 #pragma once
 
 #include "admin/operator.h"

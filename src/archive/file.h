@@ -27,7 +27,7 @@ struct File {
   uint64_t serial = 0;  // It rises with each file of a shard.
   std::string name;
   FileHead head;
-  bool damaged = false;  // Then the head means nothing.
+  bool damaged = false;       // Then the head means nothing.
   uint64_t change_bytes = 0;  // Of the passes that this process has added.
 
   // Moves the head past the next batch.

@@ -38,7 +38,8 @@ Receipt ShardFiles::receipt() const {
   const std::span<const File> current = current_files(files_);
   if (current.empty() || &current.back() != &files_.back()) return {.last = files_.back().head.last};
   const Footprint own = footprint(true);
-  const bool wants_base = own.current > (2 * own.base) + slack_bytes_ || current.front().serial <= distrusted_;
+  const bool wants_base =
+      own.current > (2 * own.base) + slack_bytes_ || current.front().serial <= distrusted_;
   return {.last = files_.back().head.last, .has_base = 1, .wants_base = static_cast<uint16_t>(wants_base)};
 }
 
@@ -185,12 +186,13 @@ size_t ShardFiles::count_spare(const Line::Shard* line) const {
     if (last.has(BatchHeader::kEntangled) && last.number > std::max(line->top, line->last_batch)) break;
   }
   const auto has_base = [](const File& file) { return file.head.base_bytes != 0; };
-  if (std::ranges::any_of(spare, has_base)) return std::ranges::none_of(spare, &File::damaged) ? spare.size() : 0;
-  // A first base that has met many changes.
-  const bool is_first = !files_.empty() && !files_.back().damaged && files_.back().head.last.stream != 0 &&
+  if (std::ranges::any_of(spare, has_base))
+    return std::ranges::none_of(spare, &File::damaged) ? spare.size() : 0;
+  // A first base that is begun again may meet fewer changes.
+  const bool is_first = !files_.empty() && !files_.back().damaged &&
                         first_base_of(files_, last_stream()) == 0 &&
                         (line == nullptr || line->stream != last_stream());
-  return is_first && files_.back().change_bytes > slack_bytes_ / 16 ? 1 : 0;
+  return is_first ? 1 : 0;
 }
 
 void ShardFiles::remove_last(size_t count) {

@@ -94,7 +94,8 @@ void before_stop(const Options& options) {
 
 void after_start(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
-  admin.run([&](Operator& as) { return finish_restart(as, options.listen, options.waiting.patience(kBriefWait)); });
+  admin.run(
+      [&](Operator& as) { return finish_restart(as, options.listen, options.waiting.patience(kBriefWait)); });
 }
 
 std::string check_address(const std::string& text) {
@@ -156,7 +157,8 @@ void add_server_commands(CLI::App& app) {
   options->waiting.add_timeout_option(add_server_command(
       app, "remove-server", "Forget servers that are drained, or dead and rebuilt", options, remove));
 
-  add_hook(app, "before-stop", "Wait until a server can be stopped, and drain it if need be", options, before_stop);
+  add_hook(app, "before-stop", "Wait until a server can be stopped, and drain it if need be", options,
+           before_stop);
   add_hook(app, "after-start", "Undo the drain of before-stop", options, after_start);
 
   CLI::App& halve = add_cluster_command(app, "Administration", "split", "Split the shards, while they serve");

@@ -62,13 +62,15 @@ void ok_to_stop(const Options& options) {
   };
   const auto awaited = [&](const ClusterStatus& status) -> std::optional<std::string> {
     if (auto reason = objection(status)) return reason;
-    if (require_server(status, options.address).draining && holds_up(status)) return "its drain has yet to end";
+    if (require_server(status, options.address).draining && holds_up(status))
+      return "its drain has yet to end";
     return std::nullopt;
   };
   const ClusterStatus status = options.wait ? options.waiting.until(admin, awaited).value() : admin.status();
   std::optional<std::string> reason = options.wait ? std::nullopt : awaited(status);
   if (!reason && holds_up(status))
-    reason = "one crash during its rebuild would lose data, so run `tessera drain " + options.address + "` first";
+    reason =
+        "one crash during its rebuild would lose data, so run `tessera drain " + options.address + "` first";
   if (reason) {
     std::cout << "No: " << *reason << ".\n";
     throw CLI::RuntimeError(kNotApplied);

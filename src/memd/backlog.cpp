@@ -45,8 +45,8 @@ void Backlog::charge(uint64_t bytes) {
   if (bytes != charged_) sum_.fetch_add(bytes - std::exchange(charged_, bytes), std::memory_order_relaxed);
 }
 
-// False if the kernel has sent nearly all, or the connection has broken. Otherwise the socket has an event then,
-// since a poll has found that it is not writable.
+// False if the kernel has sent nearly all, or the connection has broken. Otherwise the socket has an event
+// then, since a poll has found that it is not writable.
 bool Backlog::awaits_kernel() {
   set_mark(kLeastBytes);
   pollfd socket{.fd = socket_, .events = POLLOUT};

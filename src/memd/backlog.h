@@ -1,8 +1,9 @@
 // Bounds what a server holds for peers that do not take their replies as fast as they ask for them.
 //
-// That is the replies and the verbs behind them, whether a session, the encryption or the kernel has them, since
-// a cgroup counts them all. As their sum nears a budget, turns get shorter, and a connection whose replies are
-// still in the kernel gets none. A peer that reads its replies is served whatever the others hold.
+// That is the replies and the verbs behind them, whether a session, the encryption or the kernel has them,
+// since a cgroup counts them all. As their sum nears a budget, turns get shorter, and a connection whose
+// replies are still in the kernel gets none. A peer that reads its replies is served whatever the others
+// hold.
 #pragma once
 
 #include <algorithm>
@@ -31,7 +32,9 @@ class Backlog {
   void end_turn(uint64_t sent_bytes, uint64_t held_bytes, bool awaits_input);
 
  private:
-  uint64_t left() const { return kBudgetBytes - std::min(kBudgetBytes, sum_.load(std::memory_order_relaxed)); }
+  uint64_t left() const {
+    return kBudgetBytes - std::min(kBudgetBytes, sum_.load(std::memory_order_relaxed));
+  }
   void ask_kernel();
   void charge(uint64_t bytes);
   bool awaits_kernel();

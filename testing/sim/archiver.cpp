@@ -100,7 +100,9 @@ void ArchiverProcess::build() {
     machine.world.trace(Detail::kEvents, "{}: {}", machine.name, line);
   };
   archiver_.emplace(
-      disk, archiver::Settings{.secret = kSecret, .slack_bytes = slack_bytes, .retention_ms = retention_ms, .log = log},
+      disk,
+      archiver::Settings{
+          .secret = kSecret, .slack_bytes = slack_bytes, .retention_ms = retention_ms, .log = log},
       thread().random());
   sessions_.emplace();
   machine.network.listen(thread(), [this](const Network::OpenStream& open) {

@@ -117,7 +117,8 @@ TEST(Membership, ARollingRestartFailsNoOperation) {
     const Load load(cluster);
     for (int i = 0; i < 6; ++i) {
       const std::string node = "memd-" + std::to_string(i);
-      ASSERT_THAT(awaited(cluster, {"ok-to-stop", cluster.address(node), "--wait", "--without-drain"}), succeeds());
+      ASSERT_THAT(awaited(cluster, {"ok-to-stop", cluster.address(node), "--wait", "--without-drain"}),
+                  succeeds());
       cluster.restart(node);
     }
     for (const char* node : {"keeper-0", "keeper-1"}) {
@@ -139,8 +140,9 @@ TEST(Membership, ServersThatAreRestartedTogetherAreDrainedInTurn) {
     std::vector<std::jthread> machines;
     for (const char* node : {"memd-0", "memd-1", "memd-2"}) {
       machines.emplace_back([&, node, address = cluster.address(node)] {
-        ASSERT_THAT(cluster.tessera({"before-stop", "--listen", address, "--memory", "1GiB", "--timeout-s", "180"}),
-                    succeeds());
+        ASSERT_THAT(
+            cluster.tessera({"before-stop", "--listen", address, "--memory", "1GiB", "--timeout-s", "180"}),
+            succeeds());
         const std::scoped_lock held(rig);
         EXPECT_FALSE(server_in(cluster.status(), address).at("holds_data"));
         cluster.restart(node);

@@ -44,7 +44,8 @@ void Backups::review() {
     return;
   for (Feed& feed : feeds_) {
     const uint32_t round = feed.receipt().all.round;
-    if (feed.is_sound() && feed.stride().round != round && feed.delay() < kPatience / 2 && !feed.trails_the_log())
+    if (feed.is_sound() && feed.stride().round != round && feed.delay() < kPatience / 2 &&
+        !feed.trails_the_log())
       feed.set_stride({round, Stride::kCaughtUp});
   }
 }

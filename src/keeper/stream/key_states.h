@@ -20,8 +20,8 @@ class BaseScan {
   bool finished() const { return next_ == kEndOfIndex; }
   // Of slots and records, whether or not their keys are kept.
   uint64_t bytes_read() const { return bytes_read_; }
-  // A step reads more than usual, if that brings bytes_read() nearer to `goal`. Its two round trips wait behind
-  // folding, so small steps would take far longer than a pass of as many bytes.
+  // A step reads more than usual, if that brings bytes_read() nearer to `goal`. Its two round trips wait
+  // behind folding, so small steps would take far longer than a pass of as many bytes.
   Task<bool> read_more(ShardOwner& owner, SegmentTable& segments, KeyStates& states, uint64_t goal);
 
  private:

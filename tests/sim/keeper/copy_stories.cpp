@@ -219,6 +219,9 @@ void an_outage_outlasts_the_disks_room(Stage& stage) {
   expect(player.restore({disk}) == "sword and cap", "the archiver has caught up");
 }
 
+// The limits of a stream's queue follow the size of the log.
+constexpr Stage::Cast kSmallLogs{.servers = 10, .log_bytes = 16 * kKiB, .groups = 2, .shards = 2};
+
 // The first archiver answers one message for each so many puts, and so changes are always queued for it.
 void write_while_it_lags(Stage& stage, Player& player, int messages, int puts) {
   const ArchiverProcess& slow = stage.archivers[0];
@@ -230,7 +233,7 @@ void write_while_it_lags(Stage& stage, Player& player, int messages, int puts) {
     }
     stage.hold(stage.keeper(), slow);
     stage.release(slow, stage.keeper());
-    stage.world.run_for(1ms);
+    stage.until_sends(stage.keeper(), slow);
     stage.hold(slow, stage.keeper());
     stage.release(stage.keeper(), slow);
   }
@@ -247,8 +250,8 @@ void a_burst_outlasts_the_disks_room(Stage& stage) {
   Player player(stage);
   ArchiverProcess& small = stage.archivers[0];
   small.kill();
-  small.slack_bytes = 128 * kKiB;
-  small.disk.capacity = 256 * kKiB;
+  small.slack_bytes = 256 * kKiB;
+  small.disk.capacity = 300 * kKiB;
   small.start();
   player.save(1, "cap");
   player.save(0, "stick");
@@ -310,10 +313,10 @@ std::vector<Story> copy_stories() {
        an_outage_outlasts_the_disks_room<true>,
        kTwoGroups,
        {"full_archiver_frees_nothing"}},
-      {"ABaseMeetsASteadyLoad", a_base_meets_a_steady_load, kTwoGroups, {"base_gets_no_share"}},
+      {"ABaseMeetsASteadyLoad", a_base_meets_a_steady_load, kSmallLogs, {"base_gets_no_share"}},
       {"ABurstOutlastsAnArchivesRoom",
        a_burst_outlasts_the_disks_room,
-       kTwoGroups,
+       kSmallLogs,
        {"archiver_spends_its_reserve"}},
       {"AnArchiverDiesBeforeItSyncsALine",
        an_archiver_dies_before_it_syncs_a_line,
