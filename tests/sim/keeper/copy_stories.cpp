@@ -233,7 +233,7 @@ void write_while_it_lags(Stage& stage, Player& player, int messages, int puts) {
     }
     stage.hold(stage.keeper(), slow);
     stage.release(slow, stage.keeper());
-    stage.until_sends(stage.keeper(), slow);
+    stage.world.run_for(30ms);
     stage.hold(slow, stage.keeper());
     stage.release(stage.keeper(), slow);
   }
