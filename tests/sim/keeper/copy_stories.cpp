@@ -251,11 +251,15 @@ void a_burst_outlasts_the_disks_room(Stage& stage) {
   ArchiverProcess& small = stage.archivers[0];
   small.kill();
   small.slack_bytes = 256 * kKiB;
-  small.disk.capacity = 300 * kKiB;
+  small.disk.capacity = 500 * kKiB;
   small.start();
+  // Its base is larger than the message that a full disk refuses.
+  ClientProcess& writer = stage.client();
+  for (int i = 0; i < 50; ++i)
+    stage.put(writer, key_in(stage, 0, fmt::format("item-{}-", i)), std::string(600, 'i'));
   player.save(1, "cap");
   player.save(0, "stick");
-  write_while_it_lags(stage, player, 25, 30);
+  write_while_it_lags(stage, player, 30, 30);
   expect(player.restore({small.disk}).ends_with(" and cap"), "the full disk has what was synced");
   player.save(0, "sword");
   expect(player.restore({small.disk}) == "sword and cap", "the archiver has caught up");
