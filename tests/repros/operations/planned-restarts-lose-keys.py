@@ -2,8 +2,8 @@
 """Servers that are asked to stop, one after another, lose no data.
 
 Items: L18, L4 and P1. Nothing crashes. Each of two servers in turn is restarted as systemd would with the
-packaged unit: its stop command runs, the server gets SIGTERM and is started again, and the command for after a
-start runs. The next one follows 0.2 s later, as under `systemctl restart` in a loop. With `--no-spare` the
+packaged unit: its stop command runs, the server gets SIGTERM and is started again, and the command for after
+a start runs. The next one follows 0.2 s later, as under `systemctl restart` in a loop. With `--no-spare` the
 group has no server to drain to. The control waits until the cluster is whole.
 """
 
