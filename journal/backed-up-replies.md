@@ -12,7 +12,18 @@
 
 The budget is 12 MiB. A turn moves a 32nd of what is left, between 4 and 256 KiB, and a socket with over an eighth of it unsent gets no turn. The kernel is asked once for each 4 KiB sent. The low mark is set only to get an event when a socket has drained, so that its charge ends.
 
-FIGURES
+| on encrypted links of 1 Gbit/s | before | after |
+|---|---|---|
+| 600 clients get 2 MB each | 140 to 244 MiB, and the sockets | 22 to 30 MiB, and the sockets |
+| 1,800 clients get 600 KB each | not run | 26 to 33 MiB, and 12 in the sockets |
+
+**Cost.** While nothing is backed up, a turn makes one more system call. `server_load` gave these figures in Gbit/s for one thread, with old and new in turn on a crowded machine.
+
+| load | before | after |
+|---|---|---|
+| `plain ticks`, 11 runs | 22.0 (18.1 to 25.5) | 21.3 (17.0 to 27.5) |
+| `encrypted ticks`, 3 runs | 15.2 (13.4 to 17.7) | 14.9 (13.0 to 16.8) |
+| `plain bulk`, 3 runs | 23.8 (22.5 to 25.4) | 25.4 (25.2 to 25.7) |
 
 **Not counted** are the bytes on their way, which TCP's windows bound, and what the kernel has received but the server has not read.
 
