@@ -165,6 +165,7 @@ void run(const Options& options) {
   const Config config = require_config_with_etcd();
   const int signals = net::catch_stop_signals();
   net::Loop loop;
+  loop.follow_names();
   EtcdCoordinator coordinator(loop, config);
   serve_until_signalled(loop, coordinator, signals, config, options);
   loop.run(coordinator.withdraw());

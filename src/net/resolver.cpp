@@ -18,7 +18,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A name is looked up only when it is dialled, and no sooner than this after the last look-up ended.
+// A name is looked up only when it is dialled or followed, and no sooner than this after the last look-up
+// ended.
 constexpr Duration kRefreshAfter = 1s;
 constexpr Duration kAfterShortage = 10ms;
 
@@ -95,11 +96,16 @@ class NameCache {
   // each `asker`.
   std::optional<Resolved> ask(const std::string& host, const void* asker, Waiter waiter) {
     const std::scoped_lock lock(mutex_);
-    Name& name = names_[host];
-    if (!name.looking && Clock::now() >= name.refresh_at) start_look_up(host, name);
+    Name& name = refreshed(host);
     if (!name.known.endpoints.empty() || !name.looking) return name.known;
     name.waiters.try_emplace(asker, std::move(waiter));
     return std::nullopt;
+  }
+
+  // Gives what is known now, and waits for nothing.
+  std::vector<Endpoint> refresh(const std::string& host) {
+    const std::scoped_lock lock(mutex_);
+    return refreshed(host).known.endpoints;
   }
 
   void try_last(const std::string& host, const Endpoint& endpoint) {
@@ -124,6 +130,12 @@ class NameCache {
       if (last != known.endpoints.end()) std::ranges::rotate(known.endpoints, last + 1);
     }
   };
+
+  Name& refreshed(const std::string& host) {
+    Name& name = names_[host];
+    if (!name.looking && Clock::now() >= name.refresh_at) start_look_up(host, name);
+    return name;
+  }
 
   void start_look_up(const std::string& host, Name& name) {
     try {
@@ -185,7 +197,10 @@ struct Resolver::Doorway {
   Loop* loop = nullptr;
 };
 
-Resolver::Resolver(Loop& loop) : doorway_(std::make_shared<Doorway>()) { doorway_->loop = &loop; }
+Resolver::Resolver(Loop& loop)
+    : doorway_(std::make_shared<Doorway>()), next_check_(loop, [this] { check_ties(); }) {
+  doorway_->loop = &loop;
+}
 
 Resolver::~Resolver() {
   const std::scoped_lock lock(doorway_->mutex);
@@ -203,6 +218,27 @@ void Resolver::ask(Question& question) {
   if (std::optional<Resolved> known = NameCache::instance().ask(host, doorway_.get(), pass_on))
     return question.answer(with_port(std::move(*known), port));
   waiting_[host].push_back(question);
+}
+
+void Resolver::tie(const std::string& host, Tie& tie) {
+  if (!follows_names_ || !look_up(host, AI_NUMERICHOST).endpoints.empty()) return;
+  set_port(tie.endpoint, 0);
+  tie.unlink();
+  ties_[host].push_back(tie);
+  if (!next_check_.armed()) next_check_.after(kRefreshAfter);
+}
+
+void Resolver::check_ties() {
+  next_check_.after(kRefreshAfter);
+  for (auto& [host, ties] : ties_) {
+    const std::vector<Endpoint> endpoints = NameCache::instance().refresh(host);
+    for (auto each = ties.begin(); each != ties.end() && !endpoints.empty();) {
+      Tie& tie = *each++;
+      if (std::ranges::count(endpoints, tie.endpoint) != 0) continue;
+      tie.unlink();
+      tie.cut();
+    }
+  }
 }
 
 void Resolver::answer_all(const std::string& host, const Resolved& resolved) {

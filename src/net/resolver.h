@@ -49,6 +49,12 @@ class Resolver {
     std::function<void(Resolved)> answer;
   };
 
+  // A connection that is to end once its name no longer leads to its endpoint. Destroying one withdraws it.
+  struct Tie : ListHook {
+    Endpoint endpoint;
+    std::function<void()> cut;  // It must not destroy a tie.
+  };
+
   explicit Resolver(Loop& loop);
   Resolver(const Resolver&) = delete;
   ~Resolver();
@@ -56,12 +62,21 @@ class Resolver {
   // May answer before it returns.
   void ask(Question& question);
 
+  // See Loop::follow_names. Until then, and for a numeric host, a tie has no effect.
+  void follow_names() { follows_names_ = true; }
+  void tie(const std::string& host, Tie& tie);
+
  private:
   struct Doorway;
   void answer_all(const std::string& host, const Resolved& resolved);
+  void check_ties();
 
   std::shared_ptr<Doorway> doorway_;
   std::map<std::string, List<Question>> waiting_;
+  bool follows_names_ = false;
+  // A name stays when its last tie has gone, so that it is fresh if it is dialled again much later.
+  std::map<std::string, List<Tie>> ties_;
+  Timer next_check_;
 };
 
 }  // namespace tessera::net
