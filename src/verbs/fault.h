@@ -18,6 +18,7 @@ enum class LinkFault : uint8_t {
   kUnknownName,
   kNoDescriptors,
   kCrowded,
+  kMoved,
 };
 
 LinkFault fault_of(StreamError error);

@@ -132,7 +132,7 @@ TEST_F(Names, ANameThatMovesIsFollowed) {
 }
 
 TEST_F(Names, AFollowedNameTakesItsConnectionsAlong) {
-  struct Caller final : StreamEvents {
+  struct Caller final : tessera::StreamEvents {
     void on_writable() override {}
     void on_readable() override { is_broken = true; }
     bool is_broken = false;
