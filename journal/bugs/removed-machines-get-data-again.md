@@ -8,7 +8,7 @@
 
 **Fix.** A shard hangs up on a server that it lets go. And a keeper's connections end when their name leaves their machine, so all that follows is what follows a crash.
 
-That alone would have made a new loss. A member whose address has another server is forgotten for good, so names that were moved by mistake could not have been given back. A member that was alive when its name left it therefore counts as cut off, and stays listed until its data has been rebuilt.
+That alone would have made a new loss. A member whose address has another server is forgotten for good, so names that were moved by mistake could not have been given back. A member that was alive when its name left it therefore counts as cut off, and stays listed. Dropping it once it had no data made two servers that swapped their names lose their ids.
 
 **Options.** The prober could have dialled each server anew every few seconds. But a server that is slow to accept, as in a storm of clients, would then look dead, and a full table in a firewall would condemn them all. A name's answer has no such false alarm. The check by a fresh connection stays, for a proxy that is pointed elsewhere.
 
