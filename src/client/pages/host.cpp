@@ -163,6 +163,7 @@ bool PageHost::may_archive(Bytes name) {
 }
 
 bool PageHost::is_archived(Bytes name) {
+  if (TESSERA_MUTANT(late_view_passes_for_archived)) return may_archive(name);
   const Shard* owner = cluster.shard(cluster.shard_of({name, cluster.geometry().hash_seed}));
   return owner != nullptr && !owner->view_is_behind() && owner->view().spec.archiving.keeps(name);
 }

@@ -345,40 +345,69 @@ void a_restore_writes_pages_long_before_their_head(Stage& stage) {
   expect_members(restorer.lister, 40);
 }
 
+// Renames "board" to "moved", as a gateway does.
+struct Mover {
+  Mover(Stage& stage, bool does_commit)
+      : commits(does_commit), trader(stage, small_pages({.page_cache = cache})) {}
+
+  Stage::Pending rename() {
+    return trader.submit(Steps{step(TESSERA_GET, "board"), step(TESSERA_GET, "moved")},
+                         allow_hidden({.update_context = this, .timeout_ms = 60'000, .transaction = move}));
+  }
+
+  static tessera_action move(void* context, tessera_item* const* items, size_t /*count*/) {
+    Mover& self = *static_cast<Mover*>(context);
+    // It poses as large, so that it is not made whole.
+    PagedHead large(Bytes(items[0]->value.data, items[0]->value.size));
+    large.levels[0].bytes += kMiB;
+    try {
+      self.head = collection::Entries(TESSERA_SORTED_SET, large.encode(), {self.cache.get(), "board"})
+                      .copy_to("moved");
+    } catch (const Overrun&) {
+      return TESSERA_KEEP;
+    }
+    *items[1] = {.value = {self.head.data(), self.head.size()},
+                 .action = TESSERA_WRITE,
+                 .reserved_type = TESSERA_SORTED_SET};
+    items[0]->action = TESSERA_REMOVE;
+    return self.commits ? TESSERA_WRITE : TESSERA_KEEP;
+  }
+
+  const bool commits;
+  const std::shared_ptr<collection::PageCache> cache = std::make_shared<collection::PageCache>(kMiB);
+  Trader trader;
+  std::string head;
+};
+
+// Its reads tell of the new view, which may come only after its function has run.
+void a_rename_meets_a_change_of_view(Stage& stage) {
+  for (int race = 0; race < 8; ++race) {
+    Trader game(stage, small_pages());
+    // A writer whose view is behind leaves the pages to its next write.
+    for (int first = 0; first == 0 || head_of(game).levels.empty(); first += 40) {
+      text_of(ask(game, adding(first, first + 40)));
+      stage.await("its merges have ended", [&] { return game.store().is_tidy(); });
+    }
+    Mover mover(stage, true);
+    mover.trader.call(step(TESSERA_DELETE, "moved"));
+    stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+    stage.world.run_for(100ms);
+    expect(stage.finish(mover.rename()).status == TESSERA_OK, "no key is archived, so the rename succeeds");
+    stage.await("it has tidied up", [&] { return mover.trader.store().is_tidy(); });
+  }
+}
+
 // The transaction stalls between its copy and its commit, for as long as a keeper needs to meet the pages.
 template <bool Commits>
 void a_sweep_meets_the_pages_of_a_rename(Stage& stage) {
   Trader game(stage, small_pages());
   fill(stage, game, 0, 40);
-  struct Rename {
-    collection::PageCache& cache;
-    std::string head;
-  };
-  const auto cache = std::make_shared<collection::PageCache>(kMiB);
-  Trader mover(stage, small_pages({.page_cache = cache}));
-  Rename rename{*cache};
-  const auto move = [](void* context, tessera_item* const* items, size_t /*count*/) {
-    auto& [pages, head] = *static_cast<Rename*>(context);
-    // It poses as large, so that it is not made whole.
-    PagedHead large(Bytes(items[0]->value.data, items[0]->value.size));
-    large.levels[0].bytes += kMiB;
-    try {
-      head = collection::Entries(TESSERA_SORTED_SET, large.encode(), {&pages, "board"}).copy_to("moved");
-    } catch (const Overrun&) {
-      return TESSERA_KEEP;
-    }
-    *items[1] = {
-        .value = {head.data(), head.size()}, .action = TESSERA_WRITE, .reserved_type = TESSERA_SORTED_SET};
-    items[0]->action = TESSERA_REMOVE;
-    return Commits ? TESSERA_WRITE : TESSERA_KEEP;
-  };
-  const Stage::Pending moved =
-      mover.submit(Steps{step(TESSERA_GET, "board"), step(TESSERA_GET, "moved")},
-                   allow_hidden({.update_context = &rename, .timeout_ms = 60'000, .transaction = move}));
+  Mover mover(stage, Commits);
+  const Stage::Pending moved = mover.rename();
   stage.until_probe("level copied");
-  mover.machine.pause();
+  mover.trader.machine.pause();
   stage.world.run_for(17s);
-  mover.machine.resume();
+  mover.trader.machine.resume();
   expect(stage.finish(moved).status == (Commits ? TESSERA_OK : TESSERA_CONFLICT), "the rename ends");
   stage.world.run_for(1s);
   if (Commits) {
@@ -523,6 +552,10 @@ std::vector<Story> page_stories() {
        a_sweep_meets_the_pages_of_a_rename<true>,
        kRoomy,
        {"copies_are_not_spared"}},
+      {"ARenameMeetsAChangeOfView",
+       a_rename_meets_a_change_of_view,
+       kRoomy,
+       {"late_view_passes_for_archived"}},
       {"ARefusedRenameFreesItsCopies", a_sweep_meets_the_pages_of_a_rename<false>, kRoomy},
       {"TheArchiveAlwaysHasAHeadsPages",
        the_archive_always_has_a_heads_pages,
