@@ -12,7 +12,7 @@ Independent tests followed the manual after a loss of one segment, and the resto
 | Write only lost keys | It had been tried for `--finish`, and [left 49 of 50 items doubled](one-restore.md) after a cold start. A restored key that is deleted answers "lost" again, and only archived keys left a ghost. |
 | **Write only lost keys, and leave a ghost of every key while its shard's loss is open** | Chosen. None came back. |
 
-The price is that deletes free no slot in a damaged shard until its restore has ended, which [was so for archived keys](bugs/open-loss-fills-with-ghosts.md) already.
+Short-lived keys would then fill a damaged shard, [as archived ones do](bugs/open-loss-fills-with-ghosts.md). So the reaper reads a ghost's buckets, and frees it if no given-up slot there could pass for its key's.
 
 Taking the excuse out of the model showed two more ways to the same harm. The manual's command may come when no loss is open, because it is a repeat or because the loss cost no key. It was then a plain `--keep-existing`. Now `--without-archive` is a word of recovery, as `--archive` was, and a backup that etcd's record names is not loaded again. `--all` still brings deleted keys back for those who want that.
 

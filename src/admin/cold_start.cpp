@@ -53,21 +53,6 @@ std::optional<std::string> find_survivor(const ClusterStatus& status, std::span<
   return std::nullopt;
 }
 
-// A stream that the view lists was no more than a moment behind, and a restore takes no less than that. Over
-// a bridge, the files lack only what was written while the next stream got its base.
-bool has_kept_up(const View& view, std::span<const archiver::Line> lines) {
-  const auto fits = [&](const archiver::Line::Shard& shard, const ListedStream& listed) {
-    const bool is_its_own = shard.slice == view.slice();
-    if (listed.is_promise()) return is_its_own && listed.id == shard.stream;
-    const bool is_next = is_its_own && shard.top >= view.losses_accepted >> kLossCountBits;
-    return listed.id == ListedStream::kBridge && (listed.basis == shard.stream || is_next);
-  };
-  for (const archiver::Line& line : lines) {
-    if (std::ranges::find_first_of(line.shards, view.streams, fits) != line.shards.end()) return true;
-  }
-  return false;
-}
-
 bool is_accepted(const ClusterStatus& status, const Spec& stored) {
   return std::ranges::any_of(status.views, [&](const View& view) {
     const auto is_pending = [&](const Loss& loss) {

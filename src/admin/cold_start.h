@@ -2,7 +2,7 @@
 #pragma once
 
 #include "admin/inspect.h"
-#include "archive/line.h"
+#include "archive/copies.h"
 
 namespace tessera {
 
@@ -19,9 +19,6 @@ std::optional<std::string> find_survivor(const ClusterStatus& status, std::span<
 
 // Why such a cluster's keys may still be in some server's memory, if there is a reason.
 std::optional<std::string> find_hope(const ClusterStatus& status);
-
-// Whether one of the archivers that have drawn these lines had kept up with the shard.
-bool has_kept_up(const View& view, std::span<const archiver::Line> lines);
 
 // Whether somebody has accepted its loss. `stored` is from etcd, so the keepers may not have seen it yet.
 bool is_accepted(const ClusterStatus& status, const Spec& stored);

@@ -34,7 +34,8 @@ Verdict nothing_awaits() {
 }
 
 // A recovery's command may come when the loss has ended: it is a repeat, or the loss has cost no key.
-Verdict check_without_a_loss(const Order& order) {
+Verdict check_without_a_loss(const Situation& situation, const Order& order) {
+  if (situation.has_an_open_load && order.finish && order.without_backup && !order.archive) return {};
   const bool recovers = order.finish || (order.backup && order.archive) ||
                         (order.without_archive && order.keep_existing && !order.chooses);
   return recovers ? nothing_awaits() : Verdict{};
@@ -176,11 +177,21 @@ Plan plan_for_some(const Situation& situation, const Order& order, const Files& 
 }
 
 Plan plan_without_a_loss(const Situation& situation, const Order& order, const Files& files) {
-  const Manner manner = order.overwrite ? Manner::kAll : Manner::kAbsentOrLost;
-  if (!order.backup) return {{}, {{Kind::kLoadArchive, manner}}};
-  if (!follows_a_loss(situation, order)) return {{}, {{Kind::kLoadBackup, manner}}};
-  if (situation.loads.last.backup == files.backup_id) return {nothing_awaits()};
-  return {{}, {{Kind::kLoadBackup, manner, kEveryKey, situation.listed}}};
+  if (order.finish) return {{}, {{Kind::kClose}}};
+  const bool leaves_out = order.backup && follows_a_loss(situation, order);
+  const Load& last = situation.loads.last;
+  if (leaves_out && last.loss != 0 && last.backup == files.backup_id) return {nothing_awaits()};
+  // Whoever chooses keys asks for those that have been deleted.
+  const bool is_a_load = situation.stage == Stage::kNoLoss && situation.can_open_a_load && !order.chooses &&
+                         (!order.overwrite || situation.has_an_open_load);
+  const Manner manner = order.overwrite ? Manner::kAll
+                        : is_a_load     ? Manner::kNeverSeen
+                                        : Manner::kAbsentOrLost;
+  Plan plan{.steps = {{order.backup ? Kind::kLoadBackup : Kind::kLoadArchive, manner, kEveryKey,
+                       leaves_out ? situation.listed : Prefixes()}}};
+  if (is_a_load) plan.steps.push_back({Kind::kClose});
+  if (is_a_load && order.in_parts()) plan.load = {.backup = files.backup_id, .parts = order.parts};
+  return plan;
 }
 
 // A command that names no backup lets no key be absent that an earlier one had yet to load. Nor does it open
@@ -254,7 +265,7 @@ Verdict check_order(const Situation& situation, const Order& order) {
             "been deleted or given up, name their time with --at"};
   }
   if (situation.stage == Stage::kNoLoss || situation.stage == Stage::kEnding)
-    return check_without_a_loss(order);
+    return check_without_a_loss(situation, order);
   if (order.backup && order.finish && situation.stage != Stage::kAllLost) {
     return {TESSERA_CONFLICT,
             "nothing was changed, because keys serve, and the backup would bring back those that have been "

@@ -29,6 +29,8 @@ struct Situation {
   std::optional<Prefixes> refill;  // See Spec::refill. It can be of an earlier loss that is still open.
   bool has_had_a_loss = false;
   bool is_made_for_restore = false;  // See Spec::starts_lost.
+  bool can_open_a_load = false;      // See format/open_load.h. It takes etcd, and level 5.
+  bool has_an_open_load = false;
 };
 
 // Which file the operator says is newer.
@@ -73,10 +75,12 @@ struct Step {
     kDeleteRest,      // Of the keys that were there before the first step, those that no step has written.
     kOpen,            // The keys of `prefixes` serve from now on, and the archive is no longer awaited.
     kSettle,          // The keys that are still lost become absent.
+    kClose,           // The open load ends, if no other part of it is left.
   };
   // Which keys a load writes.
   enum class Manner : uint8_t {
     kAbsentOrLost,
+    kNeverSeen,  // The same, but it opens a load, and passes over those that have been deleted during that.
     kAll,
     kLost,
     kUnseen,   // All, but only while its shard answers "lost" for every key.

@@ -37,6 +37,21 @@ Line latest_of(std::span<const Line> lines) {
   return latest;
 }
 
+// A stream that the view lists was no more than a moment behind, and a restore takes no less than that. Over
+// a bridge, the files lack only what was written while the next stream got its base.
+bool has_kept_up(const View& view, std::span<const Line> lines) {
+  const auto fits = [&](const Line::Shard& shard, const ListedStream& listed) {
+    const bool is_its_own = shard.slice == view.slice();
+    if (listed.is_promise()) return is_its_own && listed.id == shard.stream;
+    const bool is_next = is_its_own && shard.top >= view.losses_accepted >> kLossCountBits;
+    return listed.id == ListedStream::kBridge && (listed.basis == shard.stream || is_next);
+  };
+  for (const Line& line : lines) {
+    if (std::ranges::find_first_of(line.shards, view.streams, fits) != line.shards.end()) return true;
+  }
+  return false;
+}
+
 Holding::Holding(Disk& disk, uint64_t cluster_id, const Line::Shard& own, uint64_t until_ms)
     : own_(own),
       until_ms_(until_ms),

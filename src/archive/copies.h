@@ -5,11 +5,15 @@
 
 #include "archive/file.h"
 #include "archive/line.h"
+#include "format/view.h"
 
 namespace tessera::archiver {
 
 // Each shard's latest passes in any of them, which make a line too.
 Line latest_of(std::span<const Line> lines);
+
+// Whether one of the archivers that have drawn these lines had kept up with the shard.
+bool has_kept_up(const View& view, std::span<const Line> lines);
 
 // How far one archiver has come with a shard, as far as even damaged files tell.
 class Holding {

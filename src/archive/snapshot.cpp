@@ -74,6 +74,7 @@ class Reading {
         admit_torn(result_, wish_, fmt::format("{}", fmt::join(tears, ", and ")));
       if (const auto shards = find_older_than_lost(result_, line, wish_); !shards.empty() && !has_live_copy())
         admit_older("", fmt::format("the files of shards {} may have older values than were lost", shards));
+      if (!wish_.emptied.empty()) check_that_copies_are_current();
       if (result_.time_ms < wish_.dropped_at_ms)
         admit_older("", "the copies are from before an archiver was dropped, so later writes may be missing");
       result_.warnings.insert(result_.warnings.end(), troubles_.begin(), troubles_.end());
@@ -100,6 +101,23 @@ class Reading {
     return std::ranges::any_of(copies_, [&](const Copy& copy) {
       return !copy.line.shards.empty() && std::ranges::count(wish_.listed, copy.at.name) != 0;
     });
+  }
+
+  // With every index gone, only the views can tell a disk from an earlier state of it.
+  void check_that_copies_are_current() {
+    // With other prefixes, it may be etcd that has gone back.
+    const Prefixes& listed = wish_.emptied.front().spec.archiving.prefixes;
+    const std::optional<Prefixes> archived = result_.whole_prefixes({listed});
+    if (!archived || !covers(listed, *archived) || !covers(*archived, listed)) return;
+    std::vector<Line> lines;
+    std::ranges::transform(copies_, std::back_inserter(lines), &Copy::line);
+    for (const View& view : wish_.emptied) {
+      if (std::ranges::none_of(view.streams, &ListedStream::keeps_up) || has_kept_up(view, lines)) continue;
+      admit_older(
+          "",
+          fmt::format("no copy has the stream of shard {} that etcd lists, so synced writes may be missing",
+                      uint32_t{view.shard}));
+    }
   }
 
   void note(const std::string& disk, const std::string& trouble) {
@@ -233,6 +251,15 @@ class Reading {
         std::min(wish_.until_ms, entangled != batches.end() ? entangled->header.number - 1 : UINT64_MAX);
     for (const auto pass : Line::Shard::kPasses) {
       if (!needs_line || !TESSERA_MUTANT(line_cuts_plain_batches)) line.*pass = std::max(line.*pass, plain);
+    }
+    if (is_past() && !needs_line) {
+      // A pass bears the time of its start, so only a later one shows that it had ended.
+      uint64_t last = std::min(own.top, wish_.until_ms);
+      for (const Place& place : batches) {
+        if (place.header.number <= wish_.until_ms) last = std::max(last, place.header.number);
+      }
+      for (const auto pass : Line::Shard::kPasses)
+        line.*pass = std::min(line.*pass, std::max(last - 1, files.front().head.base_number));
     }
     std::erase_if(batches, [&](const Place& place) { return place.header.number > line.top; });
     if (files.front().head.base_number > line.start)

@@ -25,6 +25,7 @@ struct Wish {
   std::map<ShardId, PassWords> passes;  // On those of its homes that answer.
   bool leaves_others = false;       // The keys that are not wanted have gone on since `until_ms`, and stay.
   KeyFilter wanted;                 // Empty is all.
+  std::vector<View> emptied;        // Of the archive's own cluster, if that has lost every key.
   std::vector<std::string> listed;  // The cluster's archivers. The copy of each must be seen.
   uint64_t dropped_at_ms = 0;       // Copies from before then may lack what a former archiver has.
   // A shard may be much older than `until_ms`, or lack what a silent or damaged copy has.

@@ -72,7 +72,7 @@ recovery::Loads read_loads(Admin& admin) {
 void edit_loads(Admin& admin, const std::function<void(recovery::Loads&)>& change) {
   admin.edit_note(loads_key(admin.spec().geometry.cluster_id), [&](const std::string& note) {
     recovery::Loads loads = loads_in(note);
-    if (loads.last.loss <= admin.spec().losses_settled) loads = {};
+    if (loads.last.loss != 0 && loads.last.loss <= admin.spec().losses_settled) loads = {};
     change(loads);
     return archive::encode(loads, kTaggedLevel);
   });

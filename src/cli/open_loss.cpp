@@ -6,6 +6,7 @@
 #include "backup/failure.h"
 #include "cli/archive_notes.h"
 #include "cli/progress.h"
+#include "format/open_load.h"
 
 namespace tessera::cli {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 constexpr const char* kOvertaken = "a restore of other files has begun since this one";
 
 bool is_overtaken(const Spec& spec, uint64_t load) {
-  return load != 0 && spec.load != 0 && spec.load != load;
+  return !is_load_of_serving_keys(load) && spec.load != 0 && spec.load != load;
 }
 
 bool is_being_given_up(const ClusterStatus& status) {
@@ -52,6 +53,22 @@ void await_keepers(Admin& admin, const std::function<bool(const ShardStatus&)>& 
     return std::ranges::any_of(status.shards, is_pending) ? std::optional<std::string>(work) : std::nullopt;
   };
   admin.until(pending, patience);
+}
+
+// One shard is enough to show later that etcd has gone back.
+void announce(const Config& config, bool to_every_shard, const std::function<void(Spec&)>& change) {
+  uint64_t serial = 0;
+  Admin(config).edit([&](Spec& spec) {
+    serial = spec.serial + 1;
+    change(spec);
+    return Failure();
+  });
+  const auto heard = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    backup::check_interruption();
+    if ((to_every_shard ? status.followed_serial : status.spec.serial) >= serial) return std::nullopt;
+    return "the keepers have yet to hear of this restore";
+  };
+  Admin(config).until(heard, Waiting().patience(backup::kPatience));
 }
 
 }  // namespace
@@ -101,7 +118,9 @@ recovery::Situation situation_of(const OpenLoss& loss, Admin* admin) {
           .listed = spec.archiving.prefixes,
           .refill = spec.refill.loss != 0 ? std::optional(spec.refill.prefixes) : std::nullopt,
           .has_had_a_loss = loss.last_number != 0,
-          .is_made_for_restore = spec.starts_lost != 0};
+          .is_made_for_restore = spec.starts_lost != 0,
+          .can_open_a_load = admin != nullptr && spec.level >= kCollectionsLevel,
+          .has_an_open_load = open_load_of(spec) != 0};
 }
 
 // With no archiver listed, the cluster may be new, or etcd older than the archive.
@@ -110,19 +129,27 @@ bool others_are_absent(const Spec& spec) {
 }
 
 void announce_load(const Config& config, uint64_t load) {
-  uint64_t serial = 0;
-  Admin(config).edit([&](Spec& spec) {
-    serial = spec.serial + 1;
-    if (load != 0) spec.load = load;
+  announce(config, load != 0, [&](Spec& spec) { spec.load = load != 0 ? load : spec.load; });
+}
+
+uint64_t open_load(const Config& config, uint64_t source, bool resumes) {
+  constexpr int kSerialBits = 32;
+  const uint64_t name = mix(source) >> kSerialBits;
+  uint64_t load = 0;
+  announce(config, true, [&](Spec& spec) {
+    load = open_load_of(spec);
+    if (!resumes || load == 0 || load >> kSerialBits != name)
+      load = name << kSerialBits | low_bits(2 * (spec.serial + 1), kSerialBits);
+    spec.load = load;
+  });
+  return load;
+}
+
+void close_load(Admin& admin) {
+  admin.edit([](Spec& spec) {
+    if (open_load_of(spec) != 0) spec.load = 0;
     return Failure();
   });
-  // One shard is enough to show later that etcd has gone back.
-  const auto heard = [&](const ClusterStatus& status) -> std::optional<std::string> {
-    backup::check_interruption();
-    if ((load != 0 ? status.followed_serial : status.spec.serial) >= serial) return std::nullopt;
-    return "the keepers have yet to hear of this restore";
-  };
-  Admin(config).until(heard, Waiting().patience(backup::kPatience));
 }
 
 void require_load(const Spec& spec, uint64_t load) {

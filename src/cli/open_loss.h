@@ -26,6 +26,10 @@ bool others_are_absent(const Spec& spec);
 
 // Tells the servers that a load begins. With a `load`, any restore that has another can write no more.
 void announce_load(const Config& config, uint64_t load);
+// Opens a load of that source, and returns its number. With `resumes`, it goes on with one that is open. See
+// format/open_load.h.
+uint64_t open_load(const Config& config, uint64_t source, bool resumes);
+void close_load(Admin& admin);
 // It throws a Failure if another restore has been announced since. So do the next two.
 void require_load(const Spec& spec, uint64_t load);
 

@@ -46,6 +46,8 @@ ClientSettings settings_for(Manner manner, ClientSettings settings, const cli::O
 
 void StepTaker::take(const recovery::Plan& plan) {
   if (plan.load) begin(plan, *plan.load);
+  if (plan.steps.front().manner == Manner::kNeverSeen)
+    load_ = cli::open_load(job_.config, job_.source_id, job_.resumes);
   try {
     take_steps(plan);
   } catch (const Failure&) {
@@ -105,6 +107,9 @@ void StepTaker::take_steps(const recovery::Plan& plan) {
       case Kind::kDeleteRest:
         if (!rest_.empty()) delete_keys(unseen, {rest_.begin(), rest_.end()});
         break;
+      case Kind::kClose:
+        close(plan);
+        break;
       case Kind::kOpen:
       case Kind::kSettle: {
         require_same_loss();
@@ -120,8 +125,10 @@ void StepTaker::take_steps(const recovery::Plan& plan) {
 void StepTaker::load(const Step& step, Source& source) {
   const ClientSettings client = client_for(step.manner);
   const bool replaces = client.replaces;
-  if (job_.sweeps_ids && !replaces && step.manner != Manner::kLost)
-    sweep(client, "", Sweep::kIdsOfAbsentKeys, std::bind_front(&Step::has, &step));
+  if (!job_.rolled_back.empty() && !replaces && step.manner != Manner::kLost) {
+    sweep(client, "", Sweep::kIdsOfAbsentKeys,
+          [&](Bytes key) { return step.has(key) && has_prefix(job_.rolled_back, key); });
+  }
   const auto passes = [&, has_rest = !rest_.empty()](Bytes key) {
     if (!step.has(key)) return false;
     if (has_rest) {
@@ -148,6 +155,11 @@ void StepTaker::mend_collections(const Step& step) const {
 void StepTaker::note(const std::function<void(recovery::Loads&)>& change) const {
   cli::Admin admin(job_.config);
   cli::edit_loads(admin, change);
+}
+
+void StepTaker::close(const recovery::Plan& plan) const {
+  cli::Admin admin(job_.config);
+  if (!plan.load || cli::read_loads(admin).has_a_whole_backup(0)) cli::close_load(admin);
 }
 
 void StepTaker::add_ids(const Step& step) {

@@ -16,10 +16,11 @@ class StepTaker {
     unsigned threads = 1;
     Source* backup = nullptr;
     Source* archive = nullptr;
-    // Deleted keys forget their request ids too, as in a rollback.
-    bool sweeps_ids = false;
+    Prefixes rolled_back;  // Their deleted keys forget their request ids too.
     uint32_t part = 0;
     std::function<Source&()> reopen_backup;
+    uint64_t source_id = 0;  // These two are for cli::open_load().
+    bool resumes = false;
   };
 
   StepTaker(Job job, const cli::OpenLoss& loss) : job_(std::move(job)), loss_(loss) {}
@@ -37,6 +38,7 @@ class StepTaker {
   void load(const recovery::Step& step, Source& source);
   void note(const std::function<void(recovery::Loads&)>& change) const;
   void mend_collections(const recovery::Step& step) const;
+  void close(const recovery::Plan& plan) const;
   void add_ids(const recovery::Step& step);
 
   Job job_;

@@ -11,6 +11,7 @@
 #include "admin/rack_goal.h"
 #include "admin/room_check.h"
 #include "admin/split.h"
+#include "format/open_load.h"
 #include "format/vote_only.h"
 
 namespace tessera::cli {
@@ -56,6 +57,10 @@ std::string health_text(const ClusterStatus& status) {
   }
   if (status.spec.refill.loss != 0)
     text += ", KEYS LOST: those that are not archived await a backup's restore";
+  if (open_load_of(status.spec) != 0)
+    text +=
+        ", RESTORING: deleted keys keep their slots until the restore has ended, or `tessera restore "
+        "--finish --without-backup` gives it up";
   if (status.total.full != 0) text += ", FULL: puts are refused";
   if (status.total.damaged_segments != 0) {
     text += ", DAMAGE in " + count_text(status.total.damaged_segments, "segment");

@@ -80,7 +80,11 @@ void View::follow(Spec next) {
     read_from.clear();
     if (std::ranges::any_of(streams, &ListedStream::is_promise)) streams.push_back(kReplayUnsent);
   }
-  if ((raises || ends_attempts) && active) {
+  // No write is made on a view from before a load: neither by an earlier restore, nor a delete that it would
+  // not notice.
+  const bool opens_load =
+      next.load != 0 && next.load != spec.load && !TESSERA_MUTANT(load_opens_within_an_epoch);
+  if ((raises || ends_attempts || opens_load) && active) {
     fenced_epoch = epoch;
     ++epoch;
     active = false;

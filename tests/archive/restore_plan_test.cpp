@@ -380,6 +380,23 @@ TEST(RestorePlan, AsksBeforeItRefillsAShardFromAnArchiveThatIsOlderThanTheBackup
   EXPECT_TRUE(plan_for_both(Stage::kSomeLost, files).has(Kind::kSettle));
 }
 
+TEST(RestorePlan, OpensALoadUnlessItOverwritesOrChoosesKeys) {
+  const auto steps = [](Order order, bool is_open = false) {
+    order.backup = !order.finish;
+    return plan_restore({.can_open_a_load = true, .has_an_open_load = is_open}, order, {}).steps;
+  };
+  using testing::ElementsAre;
+  const Step close{Kind::kClose};
+  EXPECT_THAT(steps({.keep_existing = true}),
+              ElementsAre(Step{Kind::kLoadBackup, Manner::kNeverSeen}, close));
+  EXPECT_THAT(steps({.chooses = true, .keep_existing = true}, true),
+              ElementsAre(Step{Kind::kLoadBackup, Manner::kAbsentOrLost}));
+  EXPECT_THAT(steps({.overwrite = true}), ElementsAre(Step{Kind::kLoadBackup, Manner::kAll}));
+  EXPECT_THAT(steps({.overwrite = true}, true), ElementsAre(Step{Kind::kLoadBackup, Manner::kAll}, close));
+  EXPECT_THAT(steps({.finish = true, .without_backup = true}, true), ElementsAre(close));
+  EXPECT_THAT(steps({.finish = true, .without_backup = true}), ElementsAre());
+}
+
 // Each twist takes a rule out, by hiding from the plan what that rule goes by.
 TEST(RestorePlan, NeedsEachOfItsRules) {
   using Twist = std::function<void(Situation&, Order&, Files&)>;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/write/plan.h"
+#include "format/loss.h"
 
 namespace tessera {
 namespace {
@@ -263,6 +264,17 @@ TEST(Plan, ALeasesTokenRisesAcrossARestoreWhileTheTimeStandsStill) {
     ASSERT_EQ(key.lease("bo", 0, 500), TESSERA_OK);
     EXPECT_GT(key.outcome().counter, last);
   }
+}
+
+TEST(Plan, ALeaseThatHadLapsedAtALossIsNotRenewed) {
+  Key key;
+  ASSERT_EQ(key.lease("ann", 0, 500), TESSERA_OK);
+  const int64_t token = key.outcome().counter;
+  key.input.time = {4000, 4000};
+  key.input.cluster_losses = uint64_t{3600} << kLossCountBits;
+  EXPECT_EQ(key.lease("", token, 500), TESSERA_CONFLICT);
+  key.input.cluster_losses = uint64_t{3400} << kLossCountBits;
+  EXPECT_EQ(key.lease("", token, 500), TESSERA_OK);
 }
 
 TEST(Plan, ALeaseCanBeRenewedAndReleasedInFullMemory) {

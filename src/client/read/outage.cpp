@@ -68,7 +68,8 @@ bool is_shut_out(const ClientSettings& settings, const View& view) {
   if (!settings.restores) return view.awaits_restore();
   return std::max(view.losses_accepted, view.loss.number) > settings.last_loss ||
          (settings.replaces && !view.awaits_restore()) ||
-         (settings.load != 0 && settings.load != view.spec.load && !TESSERA_MUTANT(restores_mix));
+         ((settings.replaces || settings.refills) && settings.load != 0 && settings.load != view.spec.load &&
+          !TESSERA_MUTANT(restores_mix));
 }
 
 bool doubts_absence(Shard& shard, Bytes key) {

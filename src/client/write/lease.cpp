@@ -32,7 +32,7 @@ std::optional<Lease> parse(const KeyContents& contents) {
 }  // namespace
 
 LeasePlan plan_lease(const Submission& request, const KeyContents& current, int64_t earliest_ms,
-                     int64_t start_ms, int64_t least_token) {
+                     int64_t start_ms, int64_t least_token, int64_t last_loss_ms) {
   const std::optional<Lease> old = parse(current);
   if (!old) return {{TESSERA_INVALID, "the key's value is not a lease"}};
   const int64_t term_ms = request.expires_at_ms;
@@ -40,6 +40,9 @@ LeasePlan plan_lease(const Submission& request, const KeyContents& current, int6
   if (request.delta != 0) {
     if (request.delta != old->token || (old->owner.empty() && term_ms != 0))
       return {{TESSERA_CONFLICT, "the lease has been released, or has a later token"}};
+    // A restore may have taken the key back to before its next holder.
+    if (term_ms != 0 && old->lapses_at_ms <= last_loss_ms)
+      return {{TESSERA_CONFLICT, "the lease had lapsed when a loss was accepted, so acquire it again"}};
   } else if (old->lapses_at_ms <= earliest_ms) {
     lease = {std::max(old->token + 1, least_token), 0, request.value()};
   } else if (old->owner != request.value()) {

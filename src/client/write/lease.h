@@ -25,7 +25,7 @@ struct LeasePlan {
 // The old term has passed only by the earliest that the time may be. A new term counts from `start_ms`, and a
 // new token is at least `least_token`.
 LeasePlan plan_lease(const Submission& request, const KeyContents& current, int64_t earliest_ms,
-                     int64_t start_ms, int64_t least_token);
+                     int64_t start_ms, int64_t least_token, int64_t last_loss_ms);
 
 // The request id that stands for a token, and the token for which an id stands, or else 0.
 RequestId id_of_token(int64_t token, int64_t now_ms);

@@ -8,6 +8,8 @@
 #include "client/pages/pages.h"
 #include "client/write/lease.h"
 #include "client/write/planner.h"
+#include "format/loss.h"
+#include "format/open_load.h"
 
 namespace tessera {
 namespace {
@@ -229,6 +231,8 @@ void Planner::finish() {
   } else {
     plan_.ghost = true;
     plan_.expires_at_ms = marked_until_ms_;
+    if (given_.open_load != 0) [[unlikely]]
+      note_open_load();
     // The record may outlast the mark, for the sake of its request ids.
     if (marked_until_ms_ != 0) {
       plan_.value_owner = copy_of(bytes_of(marked_until_ms_));
@@ -241,6 +245,13 @@ void Planner::finish() {
                .expired_ms = plan_.expired_ms};
   }
   if (!guard_.empty() || guard_.type != TESSERA_STRING) add_guard();
+}
+
+void Planner::note_open_load() {
+  const RequestId entry = deleted_during(given_.open_load, given_.now_ms);
+  if (given_.current != nullptr && has_lived_during(given_.open_load, given_.current->record) &&
+      remembered(entry) == nullptr && plan_.ids.size() < given_.max_request_ids)
+    plan_.ids.insert(plan_.ids.begin(), entry);
 }
 
 // Returns the key's memory of that id, or null.
@@ -431,7 +442,8 @@ Cause Planner::change_lease(const Submission& request, State& next) {
   const auto last = std::ranges::find_if(plan_.ids, token_in);
   const bool knows_last = last != plan_.ids.end();
   const LeasePlan lease = plan_lease(request, state_.contents(), time_.earliest_ms, start_of_life(request),
-                                     std::max(knows_last ? token_in(*last) + 1 : 0, given_.now_ms * 1000));
+                                     std::max(knows_last ? token_in(*last) + 1 : 0, given_.now_ms * 1000),
+                                     static_cast<int64_t>(given_.cluster_losses >> kLossCountBits));
   if (lease.cause.status != TESSERA_OK) return lease.cause;
   if (lease.token_is_new) {
     if (knows_last) {

@@ -85,6 +85,7 @@ class Planner {
   bool is_due() const { return ends_by(given_.expired_through_ms); }
   Cause find_room(uint64_t value_bytes, uint64_t id_count) const;
   void add_guard();
+  void note_open_load();
 
   const PlanInput& given_;
   const ClusterTime time_;  // If it is unknown, nothing has run out by it.

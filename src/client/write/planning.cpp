@@ -3,6 +3,7 @@
 #include "client/engine/engine.h"
 #include "client/pages/pages.h"
 #include "client/write/key_writes.h"
+#include "format/open_load.h"
 
 namespace tessera {
 namespace {
@@ -92,7 +93,13 @@ void KeyWrites::plan(const Party& at, const Fetched* current, SlotAt seen, const
   if (serves_a_transaction())
     input.is_archived = at.shard->view_is_behind() || at.shard->view().spec.archiving.keeps(key_);
   input.pages = &at.engine.pages();
-  input.refills = at.cluster.settings().refills && !is_hidden(key_);  // As in Write::search_buckets().
+  if (!is_hidden(key_)) {
+    const ClientSettings& settings = at.cluster.settings();
+    input.open_load = open_load_of(at.shard->view().spec);
+    input.refills = settings.refills || (!settings.replaces && current != nullptr &&
+                                         has_lived_during(settings.load, current->record));
+  }
+  if (input.open_load != 0) input.now_ms = now_ms(at.cluster);
   if (depends_on_time(requests_, current)) tell_the_time(at, input, seen.slot, horizon);
   // A restore's writes are safe to run twice only together.
   input.may_end_early = !logged_ && !(fate_was_hidden_ && at.cluster.settings().restores);

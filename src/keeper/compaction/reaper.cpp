@@ -1,7 +1,9 @@
 #include "keeper/compaction/reaper.h"
 
 #include "base/check.h"
-#include "format/id_life.h"
+#include "client/read/lookup.h"
+#include "format/hidden_key.h"
+#include "format/open_load.h"
 #include "keeper/compaction/save_slots.h"
 #include "remote/expiry_horizon.h"
 
@@ -25,6 +27,7 @@ std::string surviving_ids(const Record& record, ReplayedIds replayed, int64_t no
 Task<> Reaper::reap(std::span<Key> keys) {
   const std::optional<int64_t> now_ms = keys.empty() ? std::nullopt : time_.reached_ms();
   if (!now_ms) co_return;
+  if (owner_.view().has_an_open_loss()) co_await look_for_given_up_slots(keys);
   const auto size_of = [this](const Deletion& deletion) { return frame_bytes(successor(deletion).size()); };
   std::vector<Deletion> waiting;
   uint64_t waiting_bytes = 0;
@@ -32,8 +35,13 @@ Task<> Reaper::reap(std::span<Key> keys) {
     // A claim may be that of a renewal which came just in time. If it stays, its writer has died.
     const uint32_t claims = key.seen.slot.claims();
     if (claims == kMaxClaims || !key.record.expired(*now_ms - (claims > 0 ? kTryAgainMs : 0))) continue;
-    if (key.record.ghost && keeps_slot(key.record.key)) continue;
-    waiting.push_back({&key, surviving_ids(key.record, owner_.view().replayed_ids, *now_ms)});
+    const uint64_t load = is_hidden(key.record.key) ? 0 : open_load_of(owner_.view().spec);
+    const bool may_be_loaded = has_lived_during(load, key.record) && !TESSERA_MUTANT(reap_before_load);
+    if (key.record.ghost && (may_be_loaded || keeps_slot(key))) continue;
+    std::string ids = surviving_ids(key.record, owner_.view().replayed_ids, *now_ms);
+    if (may_be_loaded && ids.size() / sizeof(RequestId) < owner_.geometry().max_request_ids)
+      ids.insert(0, bytes_of(deleted_during(load, *now_ms)));
+    waiting.push_back({&key, std::move(ids)});
     waiting_bytes += size_of(waiting.back());
   }
   if (waiting.empty()) co_return;
@@ -58,14 +66,37 @@ Task<> Reaper::reap(std::span<Key> keys) {
   }
 }
 
-bool Reaper::keeps_slot(Bytes key) const {
-  return owner_.view().may_be_refilled(key) && !TESSERA_MUTANT(reap_before_refill);
+// Otherwise short-lived keys would fill a shard that awaits its backup. An archived key keeps its slot all the
+// same, since its synced delete must outlast a restore that finds the shard full, and drops the marks.
+Task<> Reaper::look_for_given_up_slots(std::span<Key> keys) {
+  if (owner_.view().accepts_losses() || owner_.view().doubts_absence()) co_return;
+  const Epoch epoch = owner_.view().epoch;
+  const Copy home = owner_.home();
+  std::vector<std::array<Word, kKeyBuckets * kBucketSlots>> slots(keys.size());
+  Round round;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    MutableBytes rest = mutable_bytes_of(slots[i]);
+    for (const SlotIndex first : owner_.layout().buckets({keys[i].record.key, owner_.geometry().hash_seed})) {
+      round.read(owner_.link(home), owner_.layout().locate(home, owner_.layout().slot(first)), rest.first(kBucketBytes));
+      rest = rest.subspan(kBucketBytes);
+    }
+  }
+  if (!co_await round || owner_.view().epoch != epoch) co_return;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const KeyHash hash(keys[i].record.key, owner_.geometry().hash_seed);
+    const auto could_pass = [&](Word word) { return casts_doubt(Slot(word ^ home.mask()), hash.fingerprint()); };
+    keys[i].is_far_from_losses = !owner_.view().spec.archiving.keeps(keys[i].record.key) && std::ranges::none_of(slots[i], could_pass);
+  }
+}
+
+bool Reaper::keeps_slot(const Key& key) const {
+  return owner_.view().may_be_refilled(key.record.key) && !key.is_far_from_losses && !TESSERA_MUTANT(reap_before_refill);
 }
 
 // A tombstone, or a ghost that lasts as long as its last request id. It lacks what depends on the slot.
 Record Reaper::successor(const Deletion& deletion) const {
   const Bytes key = deletion.key->record.key;
-  if (deletion.ids.empty() && !keeps_slot(key)) return {.tombstone = true, .key = key};
+  if (deletion.ids.empty() && !keeps_slot(*deletion.key)) return {.tombstone = true, .key = key};
   Record ghost{.ghost = true, .key = key, .request_ids = deletion.ids};
   ghost.expires_at_ms = 1;
   for (size_t at = 0; at < deletion.ids.size(); at += sizeof(RequestId)) {

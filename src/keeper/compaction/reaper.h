@@ -23,6 +23,7 @@ class Reaper {
     SlotAt seen;
     Record record;      // Of that slot's version, and checked.
     size_t origin = 0;  // For the caller.
+    bool is_far_from_losses = false;  // No given-up slot could pass for its own. The reaper finds that out.
     bool gone = false;  // A later version has been published.
   };
 
@@ -44,7 +45,8 @@ class Reaper {
     Slot slot;        // As claimed, and then as published.
   };
 
-  bool keeps_slot(Bytes key) const;
+  Task<> look_for_given_up_slots(std::span<Key> keys);
+  bool keeps_slot(const Key& key) const;
   Record successor(const Deletion& deletion) const;
   Task<bool> claim(std::vector<Deletion>& batch);
   Task<bool> log_and_publish(OwnChunk& chunk, std::vector<Deletion>& batch);

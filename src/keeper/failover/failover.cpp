@@ -471,9 +471,9 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
 
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,
                                Change change, Headway& headway) {
-  // A new level ends the epoch as a loss does, but nothing has failed.
-  const bool only_raises = next.level() > owner.view().level() && owner.view().active && change.wanted == 0;
-  const bool forced = change.forced && !only_raises;
+  // A new level or load ends the epoch as a loss does, but nothing has failed.
+  const bool is_news = next.level() > owner.view().level() || next.spec.load != owner.view().spec.load;
+  const bool forced = change.forced && !(is_news && owner.view().active && change.wanted == 0);
   const bool starts_empty = !change.home;
   Failover failover(owner, segments, extents, std::move(change), headway);
   if (!co_await failover.run(std::move(next)))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A restore from archivers that have lost synced writes refuses, as their own cold start does.
 
 Items: B4, L55, P120 and P135. `init-archive` was once run on both bare mount points. The archivers restart

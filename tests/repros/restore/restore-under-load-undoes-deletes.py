@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A key that an application has read and deleted does not come back through the restore that it is waiting
 for.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A save with a renewal never lands after a new holder has come, also across a restore
 (docs/transactions.md).
 

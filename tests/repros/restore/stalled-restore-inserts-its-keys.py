@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A restore that another has superseded writes nothing once the cluster serves again.
 
 After a power cut the operator starts to restore Tuesday's backup, remembers that it has forged items, and

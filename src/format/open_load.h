@@ -1,0 +1,31 @@
+// A restore into keys that serve writes those that are absent, and may have to be run again. Until it has
+// ended, the spec names it, and each key that is deleted or expires stays as a ghost with that name among its
+// request ids. The restore passes over those. Programs that do not know of this carry the entry as any other.
+#pragma once
+
+#include "format/id_life.h"
+#include "format/spec.h"
+
+namespace tessera {
+
+// That of a restore after a loss of everything is odd. See Spec::load.
+inline bool is_load_of_serving_keys(uint64_t load) { return load % 2 == 0; }
+inline uint64_t open_load_of(const Spec& spec) { return is_load_of_serving_keys(spec.load) ? spec.load : 0; }
+
+inline RequestId deleted_during(uint64_t load, int64_t now_ms) {
+  constexpr uint32_t kLoadMark = 0x4c4f4144;
+  return {.low = load, .high = kLoadMark, .forget_at_s = id_end_s(now_ms)};
+}
+
+// Whether the key has had a value since that load began. The ghost outlasts its entry's own life.
+inline bool has_lived_during(uint64_t load, const Record& record) {
+  if (load == 0 || !record.ghost) return load != 0;
+  const RequestId wanted = deleted_during(load, 0);
+  for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
+    const auto id = tessera::load<RequestId>(&record.request_ids[at]);
+    if (id.low == wanted.low && id.high == wanted.high) return true;
+  }
+  return false;
+}
+
+}  // namespace tessera
