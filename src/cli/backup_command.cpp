@@ -29,6 +29,9 @@ void run_backup(const Flags& flags) {
   errand.part = flags.part;
   if (errand.first_part.empty() != (errand.part.index == 0))
     throw Failure(TESSERA_INVALID, "every --part but the first must --join the first's --listen address");
+  // A part that fails would leave neither backup whole.
+  if (errand.replace && errand.part.count > 1)
+    throw Failure(TESSERA_INVALID, "a backup in parts cannot be replaced; give each new names");
   const ClientSettings settings = keeper::require_config().client;
   const Taken taken = flags.scan ? scan(settings, errand) : take_instant(settings, errand);
   // The file has its name, so the command has succeeded even if this line cannot be written.

@@ -79,6 +79,13 @@ void Caretaker::describe(metrics::Page& page) const {
                static_cast<double>(cold_starts_));
 }
 
+// Every server may have been replaced since it started. A file that is being edited must stop nothing.
+Config Caretaker::latest_config() const {
+  std::string error;
+  const std::optional<Config> config = load_config(settings_.config_file, error);
+  return config && !config->etcd.empty() ? *config : settings_.config.value();
+}
+
 // ---- Scrubbing ----
 
 void Caretaker::keep_scrubbing() {
@@ -94,7 +101,7 @@ void Caretaker::keep_scrubbing() {
 }
 
 void Caretaker::scrub() {
-  const Config config = settings_.config.value_or(Config());
+  const Config config = settings_.config ? latest_config() : Config();
   const Archivers others(settings_.config ? Admin(config).look().spec.archiving : Archiving(),
                          config.client.secret);
   uint64_t unpaid = 0;
@@ -129,7 +136,7 @@ void Caretaker::keep_watch() {
     quiet -= 750ms;
     std::optional<std::string> obstacle;
     try {
-      Admin admin(settings_.config.value());
+      Admin admin(latest_config());
       obstacle = start_cold(admin);
     } catch (const std::runtime_error& error) {
       obstacle = error.what();

@@ -17,6 +17,7 @@ class Caretaker {
  public:
   struct Settings {
     std::optional<Config> config;  // Without one it knows no other archiver, and loads nothing.
+    std::string config_file;
     bool cold_start = true;
     bool no_backup = false;  // A cold start gives up the keys that are not archived.
     Duration between_scrubs;
@@ -37,6 +38,7 @@ class Caretaker {
     std::vector<archiver::NamedDisk> named;
   };
 
+  Config latest_config() const;
   void keep_scrubbing();
   void scrub();
   void keep_watch();

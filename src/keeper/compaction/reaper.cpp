@@ -66,8 +66,8 @@ Task<> Reaper::reap(std::span<Key> keys) {
   }
 }
 
-// Otherwise short-lived keys would fill a shard that awaits its backup. An archived key keeps its slot all the
-// same, since its synced delete must outlast a restore that finds the shard full, and drops the marks.
+// Otherwise short-lived keys would fill a shard that awaits its backup. An archived key keeps its slot all
+// the same, since its synced delete must outlast a restore that finds the shard full, and drops the marks.
 Task<> Reaper::look_for_given_up_slots(std::span<Key> keys) {
   if (owner_.view().accepts_losses() || owner_.view().doubts_absence()) co_return;
   const Epoch epoch = owner_.view().epoch;
@@ -77,20 +77,25 @@ Task<> Reaper::look_for_given_up_slots(std::span<Key> keys) {
   for (size_t i = 0; i < keys.size(); ++i) {
     MutableBytes rest = mutable_bytes_of(slots[i]);
     for (const SlotIndex first : owner_.layout().buckets({keys[i].record.key, owner_.geometry().hash_seed})) {
-      round.read(owner_.link(home), owner_.layout().locate(home, owner_.layout().slot(first)), rest.first(kBucketBytes));
+      round.read(owner_.link(home), owner_.layout().locate(home, owner_.layout().slot(first)),
+                 rest.first(kBucketBytes));
       rest = rest.subspan(kBucketBytes);
     }
   }
   if (!co_await round || owner_.view().epoch != epoch) co_return;
   for (size_t i = 0; i < keys.size(); ++i) {
     const KeyHash hash(keys[i].record.key, owner_.geometry().hash_seed);
-    const auto could_pass = [&](Word word) { return casts_doubt(Slot(word ^ home.mask()), hash.fingerprint()); };
-    keys[i].is_far_from_losses = !owner_.view().spec.archiving.keeps(keys[i].record.key) && std::ranges::none_of(slots[i], could_pass);
+    const auto could_pass = [&](Word word) {
+      return casts_doubt(Slot(word ^ home.mask()), hash.fingerprint());
+    };
+    keys[i].is_far_from_losses =
+        !owner_.view().spec.archiving.keeps(keys[i].record.key) && std::ranges::none_of(slots[i], could_pass);
   }
 }
 
 bool Reaper::keeps_slot(const Key& key) const {
-  return owner_.view().may_be_refilled(key.record.key) && !key.is_far_from_losses && !TESSERA_MUTANT(reap_before_refill);
+  return owner_.view().may_be_refilled(key.record.key) && !key.is_far_from_losses &&
+         !TESSERA_MUTANT(reap_before_refill);
 }
 
 // A tombstone, or a ghost that lasts as long as its last request id. It lacks what depends on the slot.

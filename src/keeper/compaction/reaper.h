@@ -21,10 +21,10 @@ class Reaper {
 
   struct Key {
     SlotAt seen;
-    Record record;      // Of that slot's version, and checked.
-    size_t origin = 0;  // For the caller.
+    Record record;                    // Of that slot's version, and checked.
+    size_t origin = 0;                // For the caller.
     bool is_far_from_losses = false;  // No given-up slot could pass for its own. The reaper finds that out.
-    bool gone = false;  // A later version has been published.
+    bool gone = false;                // A later version has been published.
   };
 
   Reaper(ShardOwner& owner, SegmentTable& segments) : owner_(owner), segments_(segments), time_(owner) {}
