@@ -245,6 +245,7 @@ class Search {
       case Kind::kLoadArchive:
         return load(world.archive);
       case Kind::kAddArchivedIds:
+      case Kind::kClose:
         return;
       case Kind::kDeleteRest:
         if (!step.has(key_) || is_written) return;
