@@ -252,15 +252,6 @@ class Reading {
     for (const auto pass : Line::Shard::kPasses) {
       if (!needs_line || !TESSERA_MUTANT(line_cuts_plain_batches)) line.*pass = std::max(line.*pass, plain);
     }
-    if (is_past() && !needs_line) {
-      // A pass bears the time of its start, so only a later one shows that it had ended.
-      uint64_t last = std::min(own.top, wish_.until_ms);
-      for (const Place& place : batches) {
-        if (place.header.number <= wish_.until_ms) last = std::max(last, place.header.number);
-      }
-      for (const auto pass : Line::Shard::kPasses)
-        line.*pass = std::min(line.*pass, std::max(last - 1, files.front().head.base_number));
-    }
     std::erase_if(batches, [&](const Place& place) { return place.header.number > line.top; });
     if (files.front().head.base_number > line.start)
       throw Refusal(files.front().name + " does not fit the other copy");

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Marks: open
 """`restore --at` gives a key no value that was written after that time (docs/archive.md).
 
 The keeper stalls for 1.5 s now and then, which costs it no shard. A pass that it had begun bears the time of
