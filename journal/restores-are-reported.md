@@ -41,3 +41,9 @@ The prototype exited inside the send. Closing the connection there keeps `memser
 A machine that is suspended to a snapshot and resumed once has lost nothing, but gets the same report. Its server ends, and if all do, the data is gone as in a power cut. `--no-vmclock` turns the watch off for such a machine.
 
 Where nothing reports restores, the three bugs remain, and the promises assume that no server is restored there. The stamps stay as a second defence, and get no further rule.
+
+## Later: the server keeps its memory
+
+That price was [a loss of everything](bugs/resume-ends-every-server.md) for a mere resume. The server now stays, and closes every connection, until it is restarted or gets `SIGURG`. It is then a server that was paused, and the stamps apply.
+A verb for that word would put logic into the server, and a keeper cannot give it, since keepers may have been restored too. `SIGUSR1` would kill a server of 0.5.0, and the process that closes a dead server's sockets.
+The new price is that a restored server no longer comes back empty by itself. `TesseraServerDown` calls its operator.

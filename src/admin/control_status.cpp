@@ -6,11 +6,29 @@
 namespace tessera {
 namespace {
 
+std::optional<View> view_of(ShardId shard, const std::vector<Coordinator::Entry>& stored) {
+  return archive::decode<View>(value_at(stored, view_key(shard)));
+}
+
+// The servers look the same if they have all restarted, but then etcd knows other incarnations.
+bool lays_out(const std::vector<Coordinator::Entry>& stored, const ClusterStatus& shown) {
+  const auto has_restarted = [&](const Member& member) {
+    const ServerStatus* server = shown.find(member.address);
+    return server == nullptr || server->incarnation != member.incarnation;
+  };
+  const auto is_new_or_readable = [&](const ShardStatus& shard) {
+    const View view = view_of(shard.shard, stored).value_or(View{});
+    return shard.can_lose >= 0 || (shard.home.empty() && view.losses_accepted == 0 &&
+                                   std::ranges::none_of(view.members, has_restarted));
+  };
+  return shown.can_lose < 0 && std::ranges::all_of(shown.servers, &ServerStatus::reachable) &&
+         std::ranges::all_of(shown.shards, is_new_or_readable);
+}
+
 // Unless it is a draft, a view reaches the servers only after etcd has it.
 bool lacks_a_view(const std::vector<Coordinator::Entry>& stored, const ClusterStatus& shown) {
   return std::ranges::any_of(shown.views, [&](const View& view) {
-    const auto entry = std::ranges::find(stored, view_key(view.shard), &Coordinator::Entry::key);
-    const auto in_etcd = entry != stored.end() ? archive::decode<View>(entry->value) : std::nullopt;
+    const std::optional<View> in_etcd = view_of(view.shard, stored);
     if (in_etcd && view.drafts != 0) return in_etcd->generation.number < view.stored_generation();
     return (in_etcd ? in_etcd->revision : 0) < view.revision;
   });
@@ -44,6 +62,7 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   const auto views = co_await coordinator.list(kViewPrefix);
   if (!views) status.etcd_error = coordinator.last_error();
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
+  status.lays_out = views && !status.doubted && lays_out(*views, shown);
   if (views) status.etcd_usage = co_await coordinator.usage();
   co_return status;
 }

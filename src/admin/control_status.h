@@ -15,6 +15,7 @@ struct KeeperStatus {
 struct ControlStatus {
   std::optional<std::string> etcd_error;  // Why etcd takes no commit.
   bool doubted = false;                   // etcd has lost data, and has yet to be recovered.
+  bool lays_out = false;  // Whatever cannot be read is a shard that keepers have yet to lay out.
   uint64_t spec_serial = 0;
   std::optional<Coordinator::Usage> etcd_usage;
   std::vector<KeeperStatus> keepers;

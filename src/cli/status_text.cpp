@@ -303,6 +303,10 @@ std::string unheard_text(const ClusterStatus& status) {
 }
 
 std::string summary_text(const ClusterStatus& status, const StatusExtras& extras) {
+  if (extras.control && extras.control->lays_out) {
+    return table({{"Health", "NOT SERVING: the keepers have yet to lay the new cluster out"},
+                  {"Keepers", keepers_text(status, extras)}});
+  }
   std::vector<Row> rows = {{"Health", health_text(status)},   {"Can lose", protection_text(status)},
                            {"Data", data_text(status.total)}, {"Memory", memory_text(status)},
                            {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};

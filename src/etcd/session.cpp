@@ -23,12 +23,6 @@ std::string cluster_id_of(const json& body) {
   return header.contains("cluster_id") ? header.at("cluster_id").dump() : "none";
 }
 
-bool asks_for_a_login(const std::string& error) {
-  return std::ranges::any_of(
-      std::array{"invalid auth token", "user name is empty", "revision of auth store is old"},
-      [&](const char* words) { return error.find(words) != std::string::npos; });
-}
-
 }  // namespace
 
 std::string to_base64(Bytes bytes) {
@@ -55,12 +49,26 @@ Session::Session(const Config& config) : config_(config), http_(config), cluster
 Task<Answer> Session::call(net::Loop& loop, std::string path, json request) {
   if (config_.etcd.empty()) co_return Answer{.error = "the configuration file names no etcd"};
   HttpPost post{std::move(path), request.dump(), token()};
+  const Time began = loop.now();
   Answer answer = co_await send(loop, post);
-  if (config_.etcd_access.user.empty() || !asks_for_a_login(answer.error)) co_return answer;
+  // A token names a revision, for which etcd waits before it judges the token. One that has lost data is
+  // silent.
+  if (!answer.error.empty() && loop.now() >= began + kCallLimit) {
+    const std::scoped_lock lock(mutex_);
+    if (token_ == post.token) token_.clear();
+  }
+  if (!asks_for_a_login(answer.error)) co_return answer;
   answer.error = co_await replace_token(loop, post.token);
   if (!answer.error.empty()) co_return answer;
   post.token = token();
   co_return co_await send(loop, std::move(post));
+}
+
+bool Session::asks_for_a_login(const std::string& error) const {
+  return !config_.etcd_access.user.empty() &&
+         std::ranges::any_of(
+             std::array{"invalid auth token", "user name is empty", "revision of auth store is old"},
+             [&](const char* words) { return error.find(words) != std::string::npos; });
 }
 
 std::string Session::token() {
@@ -144,6 +152,7 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
       }
       race.blame(arrival->member, "it answers for another etcd");
     }
+    if (asks_for_a_login(arrival->answer.error)) break;
     const auto failed = std::ranges::find(members, arrival->member);
     if (failed == members.end()) continue;
     const auto next = members.erase(failed);
@@ -197,6 +206,7 @@ Task<std::string> Session::take_census(net::Loop& loop) {
   for (Time deadline = loop.now() + kCallLimit; winner.empty() && race.unanswered() > 0;) {
     const auto arrival = co_await race.next(deadline);
     if (!arrival) break;
+    if (asks_for_a_login(arrival->answer.error)) co_return race.problems();
     if (!arrival->answer.error.empty()) continue;
     const std::string& id = ids[quickest = arrival->member] = cluster_id_of(arrival->answer.body);
     race.blame(arrival->member, "cluster id " + id);

@@ -30,6 +30,7 @@ class Session {
  private:
   using Accepts = std::function<bool(size_t member, const nlohmann::json& body)>;
 
+  bool asks_for_a_login(const std::string& error) const;
   std::string token();
   // Returns why it could not, if so.
   Task<std::string> replace_token(net::Loop& loop, std::string refused);

@@ -75,7 +75,10 @@ enum class Restores : uint8_t {
 
 // What a server is, and how hard it works. The counts and times run from its start.
 struct Load {
-  std::array<char, 15> release{};  // Such as "0.2.0", and then at least one zero.
+  std::array<char, 13> release{};  // Such as "0.2.0", and then at least one zero.
+  // How many secrets it admits, and which of them the peer has proved, from 1. Older releases say 0.
+  uint8_t secrets = 0;
+  uint8_t proved_secret = 0;
   Restores restores = Restores::kUnknown;
   // A hash of its machine's name and of the address that it was told to listen on. It outlasts a restart.
   uint64_t host = 0;

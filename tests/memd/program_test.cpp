@@ -127,9 +127,27 @@ TEST_F(VirtualMachine, AServerOutlastsAMigrationAndAnswersNobodyAfterARestore) {
   EXPECT_EQ(connection.exchange(write_verb(0, "x"), 1), ok());
   set(kGenerationAt, 8);
   EXPECT_THROW(connection.exchange(read_verb(0, 1), 2), std::runtime_error);
-  const support::Ran ran = server.wait();
-  EXPECT_EQ(ran.code, 3);
-  EXPECT_THAT(ran.err, HasSubstr("restored from a snapshot"));
+  ASSERT_TRUE(support::eventually(
+      [&] { return server.err().find("restored from a snapshot") != std::string::npos; }));
+  EXPECT_THROW(Connection(loop, address_of(server)), std::runtime_error);
+}
+
+TEST_F(VirtualMachine, AResumedServerKeepsItsMemoryForItsOperatorsWord) {
+  const support::Process server(watching());
+  const auto read = [&]() -> std::string {
+    try {
+      return Connection(loop, address_of(server)).exchange(read_verb(0, 1), 2);
+    } catch (const std::runtime_error&) {
+      return "";
+    }
+  };
+  EXPECT_EQ(Connection(loop, address_of(server)).exchange(write_verb(0, "x"), 1), ok());
+  for (const uint64_t generation : {8, 9}) {
+    set(kGenerationAt, generation);
+    EXPECT_EQ(read(), "");
+    ::kill(server.pid(), SIGURG);
+    EXPECT_TRUE(support::eventually([&] { return read() == ok() + "x"; }));
+  }
 }
 
 TEST_F(VirtualMachine, AServerRefusesADeviceThatCountsNoRestores) {

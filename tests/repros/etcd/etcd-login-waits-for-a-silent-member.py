@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """With one of etcd's three members silent, a command asks the others within a moment, also with a login.
 
 The two that answer ask for a login at once, but the command first waits out the silent one. In the control

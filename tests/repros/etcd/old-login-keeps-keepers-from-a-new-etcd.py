@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Keepers notice an emptied etcd, `recover-etcd` refills it, and they resume, also with a login
 (docs/etcd.md).
 

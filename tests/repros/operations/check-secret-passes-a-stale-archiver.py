@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """`check-secret` names each server or archiver that is behind in a change of secret (docs/security.md).
 
 Each machine has its own secret file. Those of the archivers and of one memory server get step 1, and then

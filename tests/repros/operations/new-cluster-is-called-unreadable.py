@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Status does not call a new cluster's data unreadable, or point to `accept-loss`, while all its servers are
 up.
 

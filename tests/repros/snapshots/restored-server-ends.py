@@ -51,8 +51,9 @@ with Machines(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
     for snapshot in snapshots:
         os.kill(snapshot.pid, signal.SIGCONT)
     got = cluster.run("get", "gold", timeout_ms=3000)
-    processes = [cluster.processes[server] for server in cluster.servers]
+    logs = [cluster.dir / f"{server}.log" for server in cluster.servers]
     if not CONTROL and got.returncode == 3:
-        until(lambda: all(process.poll() == 3 for process in processes), 30, "the servers end")
+        until(lambda: all("answers nobody" in log.read_text() for log in logs), 30, "the servers say so")
+        got = cluster.run("get", "gold", timeout_ms=1000)
 said = (got.stdout + got.stderr).decode().strip()
 verdict(said == "40" if CONTROL else got.returncode == 3, f"after 40 was acknowledged, a get gave {said!r}")

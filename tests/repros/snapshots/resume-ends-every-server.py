@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-# Marks: open
 """Servers that are suspended and resumed once, with all their memory, still have their data.
 
 Items: L2, B12, P10 and P17. A file stands in for the VMClock device, as in snapshots/restored-server-ends.py.
 All servers are frozen, the hypervisor raises its count, and they go on with unchanged memory. Nothing was
-written meanwhile. Servers that end are restarted, as their units do. In the control the count stays.
+written meanwhile. Servers that end are restarted, as their units do, and the operator vouches for the others.
+In the control the count stays.
 """
 
 import os
@@ -41,8 +41,10 @@ with Machines() as cluster:
         os.kill(pid, signal.SIGCONT)
     time.sleep(3)
     ended = [server for server in cluster.servers if cluster.processes[server].poll() is not None]
-    for server in ended:
-        cluster.boot(server)
+    if not CONTROL and cluster.run("get", "gold", timeout_ms=1000).returncode == 0:
+        verdict(False, "the servers answer without the operator's word")
+    for server in cluster.servers:
+        cluster.boot(server) if server in ended else os.kill(cluster.pids[server], signal.SIGURG)
     time.sleep(5)
     got = cluster.run("get", "gold")
 said = (got.stdout + got.stderr).decode().strip()
