@@ -91,7 +91,7 @@ The head is a value, so [the rows for collections](collections.md#where-they-mee
 | A delete and a new life | The claim goes with the head. | `PagesAgainstRedis`, `AreCopiedForARenameAndThenLiveApart`, `ASweepMeetsThePagesOfARename` |
 | Folding, cleaning, a rehash, a split | Pages are keys. | Folding in every story. The others were not tried. |
 | The archive, a power cut | `PageHost::sync`, `Merges::is_due` | `TheArchiveAlwaysHasAHeadsPages` |
-| A backup, a restore, a loss | `save_paged`, `is_spared`, `KeptKeys`, `PageCensus`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. `tests/backup/pages_test.cpp`.  |
+| A backup, a restore, a loss | `save_paged`, `is_spared`, [`copy_collections`](restores-copy-pages.md), `PageCensus`, `Pages::fetch_all` | `ComeBackFromBothBackupsAndTheArchive`, `ARestoreWritesPagesLongBeforeTheirHead`, `AMissingPageIsLost`, `ASlowReadersPagesAreMergedAway`. `tests/backup/pages_test.cpp`.  |
 | A full cluster, overload | `shrinks`. Page writes are charged to their shard's admission. | `AFullClusterTakesRemovalsFromPages` |
 | No keeper, no etcd | Merges wait as puts do. | |
 | Programs of 0.4.0 | `Planner::check_format` | `HeadsAndHiddenKeysWaitForTheUpgrade` |

@@ -27,8 +27,8 @@ Only a whole backup shows what it lacks. After parts, or with no backup, such a 
 
 From reading, repeated restores cannot pile pages up. A page keeps its key, so a repeat writes over it, and none is written for a head that stays unless that names it. Each different backup that is restored with `--overwrite` leaves its pages for a day.
 
-## What is left
+## What was left
 
-Until the loss is accepted, a client that has missed no page cannot know of it without reading all pages for each write. Its pushes are confirmed, and go with the collection (`APushPassesALossThatIsNotYetAccepted`).
+Until the loss was accepted, pushes were still confirmed. [That was mended later](push-is-confirmed-into-a-lost-list.md).
 
 **Tests.** The story `AListThatHasLostAPageTakesNoPush`, with the mutant `pushes_pass_a_lost_page`, and `LostPages` in `tests/backup/pages_test.cpp`.

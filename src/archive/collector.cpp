@@ -3,6 +3,7 @@
 #include "archive/file.h"
 #include "archive/line.h"
 #include "format/guard.h"
+#include "format/hidden_key.h"
 
 namespace tessera::archiver {
 namespace {
@@ -45,6 +46,7 @@ Task<> Collector::serve(Env& env, Pipe::Open open) {
   if (!hello) co_return;
   if (hello->caller == Hello::Caller::kPartOfBackup && conductor_ != nullptr)
     co_return co_await conductor_->serve(env, pipe);
+  if (hello->caller == Hello::Caller::kReportOfPart && hear_report) co_return co_await hear_report(pipe);
   const HashSlice slice = hello->source.slice;
   if (hello->backup != settings_.id || !is_plausible(slice) || !settings_.part.has(slice))
     co_return refuse(pipe, "this is not the backup that was meant");
@@ -108,12 +110,13 @@ void Collector::take_batch(Shard& shard, ShardId id, const Batch& batch) {
   }
   for (const Entry& entry : entries_in(batch.payload())) {
     if (header.has(BatchHeader::kOfBase)) {
-      shard.keys += entry.absent ? 0 : 1;
+      shard.keys += entry.absent || is_hidden(entry.key) ? 0 : 1;
       note_decisions(entry, shard.decisions);
       continue;
     }
     // The first pass is over the whole log, and so has little that the base lacks.
-    if (shard.has_had_a_pass && (entry.absent || entry.version - entry.replaced > kEmptySlotJump))
+    if (shard.has_had_a_pass && !is_hidden(entry.key) &&
+        (entry.absent || entry.version - entry.replaced > kEmptySlotJump))
       has_changes_ = true;
     std::string& encoded = shard.changes[std::string(entry.key)];
     shard.held_bytes -= encoded.size();

@@ -44,6 +44,9 @@ class Collector {
   // Ends with the backup, or else yields why.
   Task<std::optional<std::string>> follow(Env& env, std::string first_part);
 
+  // Serves a part that calls the first one again after the instant. Set it before any connection.
+  std::function<Task<>(Pipe&)> hear_report;
+
   bool hears_from(ShardId shard);
   // Whether the shard's keeper has yet to call, or waits behind a slow output and must be told to go on
   // waiting.

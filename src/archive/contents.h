@@ -44,6 +44,8 @@ class Contents {
   size_t sorted_entries(size_t batch) const;
   // Gives those entries of one batch, but no key that is absent and has no request ids.
   void read(size_t batch, std::vector<char>& buffer, std::vector<Entry>& entries) const;
+  // Reads some of the bytes that read() puts in its buffer, and does not check them.
+  void read_part(size_t batch, uint64_t offset, MutableBytes into) const;
 
  private:
   struct Kept {

@@ -29,6 +29,7 @@ struct Hello {
     kKeeper,
     kReader,        // See archive/remote_disk.h.
     kPartOfBackup,  // See archive/instant.h.
+    kReportOfPart,  // See backup/page_census.h.
   };
 
   uint64_t version = kVersion;

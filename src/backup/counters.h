@@ -25,6 +25,7 @@ class OverwrittenCounters {
     uint64_t file_bytes() const override { return all_.file_bytes(); }
     bool next(Block& block) override;
     bool deletes() const override { return all_.deletes(); }
+    Source* pages_of_all_parts() override { return all_.pages_of_all_parts(); }
 
    private:
     Source& all_;

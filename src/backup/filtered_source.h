@@ -22,6 +22,7 @@ class FilteredSource final : public Source {
     return false;
   }
   bool deletes() const override { return deletes_; }
+  Source* pages_of_all_parts() override { return all_.pages_of_all_parts(); }
 
  private:
   Source& all_;

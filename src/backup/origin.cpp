@@ -6,6 +6,7 @@
 #include "backup/failure.h"
 #include "backup/instant_files.h"
 #include "backup/restore.h"
+#include "format/page_key.h"
 
 namespace tessera::backup {
 namespace {
@@ -73,6 +74,12 @@ void Origin::verify(const archiver::Wish& wish, archiver::Part part, unsigned th
   };
   keys_ = snapshot_.emplace(threads, read).snapshot().keys();
   time_ms_ = static_cast<int64_t>(snapshot_->snapshot().time_ms);
+  if (part.count == 1) return;
+  snapshot_->read_all_pages = [this, threads]() -> Source& {
+    return all_pages_.emplace(threads, [this](const archiver::ForEach& for_each) {
+      return read_instant(disk_, files_, {}, is_page, for_each);
+    });
+  };
 }
 
 Source& Origin::source() { return scan_ ? static_cast<Source&>(*scan_) : snapshot_.value(); }

@@ -1,33 +1,67 @@
-// Finds the collections of which a backup or a scan has the head and lacks a page. A loss can leave such a
-// head behind.
+// Judges a backup at one instant by what it has written: each head must have all its pages there. A loss can
+// leave a head without them. Each part has only some of a collection's pages, so the first judges for all.
 #pragma once
 
 #include <map>
 #include <mutex>
 
-#include "backup/session.h"
-#include "collection/head.h"
+#include "archive/collector.h"
 
 namespace tessera::backup {
 
-// By name, the version of each head that names a lost page.
-using LostHeads = std::map<std::string, tessera_version, std::less<>>;
-
+// Any thread may call it.
 class PageCensus {
  public:
-  // Threads may call it at once.
-  void note(Bytes key, Bytes value, uint8_t type);
-  uint64_t pages() const { return pages_; }
-  // It asks the cluster about each, since a head and its pages may have been noted at different times.
-  LostHeads find_lost(const ClientSettings& settings);
-  // It throws a Failure if there are any.
-  void refuse_lost_pages(const ClientSettings& settings);
+  // For all of a collector's output, which no two threads give for one shard at once.
+  void note(ShardId shard, const archiver::BatchHeader& header, Bytes payload);
+  // Counts what this part's shards had at the instant, which was at that time.
+  void close(std::span<const archiver::TakenShard> taken, int64_t time_ms);
+
+  // A later part sends its count to the first, and yields whether that has it.
+  Task<bool> report(Env& env, const Secret& secret, std::string first_part, uint32_t part);
+  Task<> hear_report(archiver::Pipe& pipe);
+  size_t parts_heard();
+
+  // The collections that lack a page.
+  std::vector<std::string> find_broken();
 
  private:
+  struct Level {
+    uint64_t low = 0;
+    uint64_t high = 0;
+    uint64_t pages = 0;
+
+    void fields(auto& io) { io(low, high, pages); }
+  };
+  struct Head {
+    std::string name;
+    int64_t expires_at_ms = 0;
+    std::vector<Level> levels;
+
+    void fields(auto& io) { io(name, expires_at_ms, levels); }
+  };
+  struct Count {
+    uint32_t part = 0;
+    std::vector<Head> heads;
+    std::vector<Level> found;  // A level may have an entry for each shard.
+
+    void fields(auto& io) { io(part, heads, found); }
+  };
+  using LevelId = std::pair<uint64_t, uint64_t>;
+  struct Shard {
+    uint64_t stream = 0;
+    std::map<std::string, Head, std::less<>> heads;
+    std::map<LevelId, std::vector<bool>> pages;
+    std::map<std::pair<uint64_t, uint64_t>, Count> instants;  // Of the last round, by that and the stream.
+
+    void note(const archiver::Entry& entry);
+    Count count() const;
+  };
+
   std::mutex mutex_;
-  std::map<std::string, std::vector<collection::Level>, std::less<>> heads_;
-  std::map<std::pair<uint64_t, uint64_t>, std::vector<bool>> levels_;
-  uint64_t pages_ = 0;
+  std::map<ShardId, Shard> shards_;
+  Count own_;
+  std::map<uint32_t, Count> heard_;
 };
 
 // Throws the Failure that names them, unless there are none.

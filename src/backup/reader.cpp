@@ -62,6 +62,7 @@ bool Reader::next(Block& block) {
     for (size_t i = part; i < block.entries.size(); i += parts) block.entries[taken++] = block.entries[i];
     block.entries.resize(taken);
     block.file_bytes = block.bytes.size() / parts;
+    block.reread = [this, offset](uint64_t within, MutableBytes into) { read(offset + within, into); };
     return true;
   }
   if (payload != bytes_of(entries)) refuse_block(offset);

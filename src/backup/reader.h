@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 
 #include "backup/format.h"
@@ -14,10 +15,14 @@ constexpr uint32_t kMixingPasses = 4;
 // A block with fewer is read only once. Beside values of that size, an index takes next to no room.
 constexpr uint32_t kLeastEntriesToMix = 128;
 
+// Reads some of a block's bytes from its file again. Any thread may call it while its source lasts.
+using Reread = std::function<void(uint64_t offset, MutableBytes into)>;
+
 struct Block {
   std::vector<char> bytes;
   std::vector<Entry> entries;  // They point into `bytes`.
   uint64_t file_bytes = 0;     // Their share of the file.
+  Reread reread;               // It is empty if they point elsewhere.
 };
 
 // What a restore takes its keys from.
@@ -28,6 +33,8 @@ class Source {
   virtual bool next(Block& block) = 0;
   // Whether a key that it has as absent may replace one that is present.
   virtual bool deletes() const { return false; }
+  // Null unless it is one part of a backup, whose heads name pages in all. It may take long.
+  virtual Source* pages_of_all_parts() = 0;
 
  protected:
   ~Source() = default;
@@ -43,6 +50,7 @@ class Reader final : public Source {
 
   const FileHeader& header() const { return header_; }
   uint64_t file_bytes() const override { return file_bytes_; }
+  Source* pages_of_all_parts() override { return nullptr; }
 
   // The rest are for kScanFormat. The file is sound once each thread has got false.
   bool next(Block& block) override;

@@ -2,6 +2,8 @@
 
 #include "format/own_request.h"
 
+#include <deque>
+#include <numeric>
 #include <thread>
 
 #include "backup/failure.h"
@@ -18,7 +20,19 @@ ClientSettings for_bulk(ClientSettings settings) {
   return settings;
 }
 
+Task<bool> sweep_all(Env& env, Store& store, std::map<std::string, SuspectLevels>& suspects) {
+  TaskGroup sweeps(env);
+  for (auto& [name, levels] : suspects) sweeps.spawn(store.sweep_pages(name, levels));
+  co_await sweeps.join();
+  co_return true;
+}
+
 }  // namespace
+
+bool may_pass(uint32_t status) {
+  return status == TESSERA_FULL || status == TESSERA_BUSY || status == TESSERA_UNAVAILABLE ||
+         status == TESSERA_UNKNOWN;
+}
 
 void insist(const std::function<Verdict()>& step) {
   for (const Clock::time_point give_up_at = Clock::now() + kPatience;;) {
@@ -82,30 +96,50 @@ void Session::scan_shards(std::atomic<uint32_t>& next_shard, const Crew& crew,
   }
 }
 
-void Session::get_all(std::span<const std::string> keys,
-                      const std::function<void(size_t, const tessera_result&)>& take) {
-  std::vector<bool> is_taken(keys.size());
-  insist([&] {
-    Verdict verdict;
-    for (size_t next = 0; next < keys.size() || store_.in_flight() > 0;) {
-      for (; next < keys.size(); ++next) {
-        if (is_taken[next]) continue;
-        const tessera_status status =
-            store_.submit(allow_hidden({.size = sizeof(tessera_request),
-                                        .op = TESSERA_GET,
-                                        .tag = next,
-                                        .key = {keys[next].data(), keys[next].size()}}));
-        if (status == TESSERA_BUSY) break;
-        if (status != TESSERA_OK) throw Failure(status, store_.last_error());
-      }
-      for (const tessera_result& result : poll()) {
-        is_taken[result.tag] = result.status <= TESSERA_ABSENT || is_head(result);
-        if (is_taken[result.tag]) take(result.tag, result);
-        if (!is_taken[result.tag]) verdict = {static_cast<tessera_status>(result.status), result.message};
+void Session::ask_all(size_t count, const std::function<tessera_status(size_t)>& submit,
+                      const std::function<bool(const tessera_result&)>& take, Pace pace) {
+  std::deque<uint64_t> unsent(count);
+  std::iota(unsent.begin(), unsent.end(), 0);
+  Clock::time_point resume_at;
+  for (Clock::time_point progress_at = Clock::now(); !unsent.empty() || store_.in_flight() > 0;) {
+    for (; !unsent.empty() && store_.in_flight() < pace.in_flight && Clock::now() >= resume_at;
+         unsent.pop_front()) {
+      const tessera_status status = submit(unsent.front());
+      if (status == TESSERA_BUSY) break;
+      if (status == TESSERA_ABSENT) take({.tag = unsent.front(), .status = status});
+      if (status > TESSERA_ABSENT) throw Failure(status, store_.last_error());
+    }
+    for (const tessera_result& result : poll()) {
+      const Clock::duration patience = result.status == TESSERA_FULL ? pace.patience_when_full : kPatience;
+      if (take(result)) {
+        progress_at = Clock::now();
+      } else if (may_pass(result.status) && Clock::now() - progress_at < patience) {
+        unsent.push_back(result.tag);
+        resume_at = Clock::now() + kRetryAfter;
+      } else {
+        throw Failure(result.status, result.message);
       }
     }
-    return verdict;
+  }
+}
+
+tessera_status Session::submit_get(Bytes key, uint64_t tag) {
+  return store_.submit(allow_hidden(
+      {.size = sizeof(tessera_request), .op = TESSERA_GET, .tag = tag, .key = {key.data(), key.size()}}));
+}
+
+void Session::get_all(std::span<const std::string> keys,
+                      const std::function<void(size_t, const tessera_result&)>& take) {
+  const auto get = [&](size_t index) { return submit_get(keys[index], index); };
+  ask_all(keys.size(), get, [&](const tessera_result& result) {
+    const bool is_answer = result.status <= TESSERA_ABSENT || is_head(result);
+    if (is_answer) take(result.tag, result);
+    return is_answer;
   });
+}
+
+void Session::sweep_pages(std::map<std::string, SuspectLevels>& suspects) {
+  loop_.run(sweep_all(loop_, store_, suspects));
 }
 
 }  // namespace tessera::backup

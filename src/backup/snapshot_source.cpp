@@ -11,6 +11,14 @@ namespace {
 
 constexpr size_t kCutEntriesPerBlock = 256;
 
+void read_checked_files(const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const archiver::Refusal& refusal) {
+    throw Failure(TESSERA_UNAVAILABLE, refusal.what());
+  }
+}
+
 }  // namespace
 
 SnapshotSource::SnapshotSource(unsigned threads,
@@ -65,12 +73,12 @@ bool SnapshotSource::next(Block& block) {
   if (shard == nullptr) {
     entries = entries.subspan(batch, std::min(kCutEntriesPerBlock, entries.size() - batch));
     block.bytes.resize(1);
+    block.reread = nullptr;
   } else {
-    try {
-      shard->read(batch, block.bytes, read);
-    } catch (const archiver::Refusal& refusal) {
-      throw Failure(TESSERA_UNAVAILABLE, refusal.what());
-    }
+    read_checked_files([&] { shard->read(batch, block.bytes, read); });
+    block.reread = [shard, batch](uint64_t offset, MutableBytes into) {
+      read_checked_files([&] { shard->read_part(batch, offset, into); });
+    };
     entries = read;
   }
   block.file_bytes = block.bytes.size() / parts;

@@ -17,6 +17,9 @@ class SnapshotSource final : public Source {
   uint64_t file_bytes() const override;
   bool next(Block& block) override;
   void rewind() { next_ = 0; }
+  Source* pages_of_all_parts() override { return read_all_pages ? &read_all_pages() : nullptr; }
+
+  std::function<Source&()> read_all_pages;  // It is set for a part of a backup.
 
  private:
   // Every so many entries of a batch. With no shard, a run of the cut's entries.

@@ -75,6 +75,7 @@ class Taking {
     archiver::Conductor conductor(errand_.part.count, loop_.random());
     archiver::Collector collector({cluster_.settings().secret, bell_.id, errand_.part},
                                   std::bind_front(&Taking::write, this), leads ? &conductor : nullptr);
+    collector.hear_report = std::bind_front(&PageCensus::hear_report, &census_);
     {
       const Reception reception(loop_, bell_.address(), errand_.threads,
                                 std::bind_front(&archiver::Collector::serve, &collector));
@@ -87,13 +88,13 @@ class Taking {
       for (const Time limit = loop_.now() + 1s; loop_.now() < limit; loop_.turn(2ms)) {
         if (!hears_any(collector) && (!leads || conductor.has_told_all())) break;
       }
+      if (leads) await_reports();
     }
     refuse_lost_fates();
-    // Each part has only some of a collection's pages.
-    if (errand_.part.count == 1) census_.refuse_lost_pages(cluster_.settings());
+    census_.close(collector.taken(), taken_at_ms_);
+    leads ? refuse_lost_collections(census_.find_broken()) : report();
     files_.commit({collector.order().backup, taken_at_ms_}, collector.taken(), any_view().spec);
-    return Taken{collector.keys() - std::min(collector.keys(), census_.pages()), !collector.has_changes(),
-                 files_.bytes()};
+    return Taken{collector.keys(), !collector.has_changes(), files_.bytes()};
   }
 
  private:
@@ -120,7 +121,7 @@ class Taking {
     try {
       files_.append(shard, header, payload);
       intents_.note(shard, header, payload);
-      if (!header.has(archiver::BatchHeader::kDecisions)) note_pages(payload);
+      census_.note(shard, header, payload);
       crew_.advance(0, payload.size());
     } catch (const std::runtime_error& error) {
       fail(std::current_exception());
@@ -128,13 +129,18 @@ class Taking {
     }
   }
 
-  void note_pages(Bytes payload) {
-    std::vector<archiver::Entry> entries;
-    archiver::decode_entries(payload, entries);
-    for (const archiver::Entry& entry : entries) {
-      if (!entry.absent && (is_hidden(entry.key) || !entry.extensions.empty()))
-        census_.note(entry.key, entry.value, type_in(entry.extensions));
+  void await_reports() {
+    for (const Time limit = loop_.now() + kPatience; census_.parts_heard() + 1 < errand_.part.count;) {
+      loop_.turn(2ms);
+      check_interruption();
+      if (loop_.now() > limit)
+        throw Failure(TESSERA_UNAVAILABLE, "another part has stopped, or is of an earlier release");
     }
+  }
+
+  void report() {
+    if (!loop_.run(census_.report(loop_, cluster_.settings().secret, errand_.first_part, errand_.part.index)))
+      throw Failure(TESSERA_UNAVAILABLE, "the first part has stopped, or is of an earlier release");
   }
 
   void refuse_lost_fates() {

@@ -21,6 +21,7 @@ class IdsOnly final : public Source {
   explicit IdsOnly(Source& all) : all_(all) {}
 
   uint64_t file_bytes() const override { return all_.file_bytes(); }
+  Source* pages_of_all_parts() override { return nullptr; }
   bool next(Block& block) override {
     while (all_.next(block)) {
       std::erase_if(block.entries, [](const Entry& entry) { return entry.request_ids.empty(); });
@@ -144,11 +145,10 @@ void StepTaker::load(const Step& step, Source& source) {
 }
 
 // Only a whole backup shows whether it has their pages, or their keys at all.
-void StepTaker::mend_collections(const Step& step) const {
+void StepTaker::mend_collections(const Step& step) {
   if (writes_unseen(step.manner) || loss_.spec.level < kCollectionsLevel) return;
-  const ClientSettings client = client_for(Manner::kAll);
-  const uint64_t count =
-      restore_lost_collections(client, job_.reopen_backup, std::bind_front(&Step::has, &step), job_.threads);
+  const uint64_t count = restore_lost_collections(client_for(Manner::kAll), job_.reopen_backup,
+                                                  std::bind_front(&Step::has, &step), job_.threads, tally_);
   if (count > 0) std::cout << count << " collections had lost pages, and are now as the backup has them\n";
 }
 

@@ -37,7 +37,7 @@ class StepTaker {
   ClientSettings client_for(recovery::Step::Manner manner) const;
   void load(const recovery::Step& step, Source& source);
   void note(const std::function<void(recovery::Loads&)>& change) const;
-  void mend_collections(const recovery::Step& step) const;
+  void mend_collections(const recovery::Step& step);
   void close(const recovery::Plan& plan) const;
   void add_ids(const recovery::Step& step);
 

@@ -1,6 +1,7 @@
 #include "client/syncs.h"
 
 #include "client/counter.h"
+#include "client/pages/host.h"
 #include "client/routing/home_round.h"
 #include "client/transaction/transactions.h"
 #include "client/write/abandoned.h"
@@ -64,18 +65,20 @@ bool Syncs::settle(const Sync& sync) {
          (!counters_.is_adding(key) && std::ranges::all_of(Counters::parts_of(key), is_settled));
 }
 
-// The owner has saved the key. Transactions and counters reach into other shards.
+// The owner has saved the key. Transactions, counters and pages reach into other shards.
 Task<> Syncs::look_further(std::shared_ptr<Sync> sync, size_t copies) {
   co_await sleep_for(cluster_.env(), 0ns);
   const Bytes key = sync->request.key;
   // Nothing is stored under a counter's name, so any name without a value may be one.
   bool may_be_counter = counters_.may_have_used(key);
+  bool has_pages = false;
   if (!may_be_counter) {
     Readings found;
     co_await engine_.transactions().resolver().read_all({&key, 1}, {sync->request.deadline}, found);
     may_be_counter = found[0].cause.status != TESSERA_OK || !found[0].contents.present;
+    has_pages = paged_head_in(found[0]) && !TESSERA_MUTANT(sync_leaves_out_pages);
   }
-  if (may_be_counter && !TESSERA_MUTANT(sync_leaves_out_counters)) {
+  if (has_pages || (may_be_counter && !TESSERA_MUTANT(sync_leaves_out_counters))) {
     sync->of_all = Need::kSaved;
   } else if (sync->met_guards && !TESSERA_MUTANT(sync_asks_one_shard_for_losses)) {
     // The owner has waited for a line, so the others have saved their parts, unless they had lost them.

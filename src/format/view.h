@@ -78,12 +78,13 @@ struct View {
   Origin origin;
   uint32_t drafts = 0;  // How many of its last generations etcd may lack. In etcd it is 0.
 
-  Epoch epoch{};             // Rises whenever the copies or the index's size change.
-  bool active = false;       // Clients may work in this epoch.
-  bool must_replay = false;  // The home has yet to replay its log.
-  Epoch replayed_epoch{};    // The latest that began with a replay.
-  Epoch fenced_epoch{};      // The latest that was active when it was fenced.
-  bool stranded = false;     // No copy that could become the home is up.
+  Epoch epoch{};              // Rises whenever the copies or the index's size change.
+  bool active = false;        // Clients may work in this epoch.
+  bool must_replay = false;   // The home has yet to replay its log.
+  Epoch replayed_epoch{};     // The latest that began with a replay.
+  Epoch fenced_epoch{};       // The latest that was active when it was fenced.
+  bool stranded = false;      // No copy that could become the home is up.
+  bool lacks_blocks = false;  // Too few members are up to decode a segment that has not been given up.
   // The voters that are gone were enough to go on from this view, and etcd may have forgotten that they did.
   // The copies count only all together, or on the operator's word. Until then clients wait.
   bool unproven = false;
@@ -209,8 +210,7 @@ struct View {
     io.tagged(120, log_doublings);
     io.tagged(121, log_shrinks);
     io.tagged(125, read_from);
-    bool unused = false;  // Keepers of 0.4.0 set it during a loss.
-    io.tagged(132, unused);
+    io.tagged(132, lacks_blocks);
     io.tagged(220, log_grows_from);
   }
 };

@@ -1,4 +1,6 @@
 // Backups and restores of collections that have pages.
+#include "backup/reader.h"
+#include "backup/writer.h"
 #include "collection/head.h"
 #include "format/own_request.h"
 #include "format/page_key.h"
@@ -24,6 +26,24 @@ class Pages : public ApiTest {
       return level.has_value();
     }));
     return level.value_or(collection::Level{});
+  }
+
+  // Writes a backup with those entries of the cluster's, as `keeps` has changed them.
+  std::string back_up_edited(const std::function<bool(backup::Entry&)>& keeps) const {
+    const std::string whole = cluster.dir() / "whole";
+    std::string file = cluster.dir() / "backup";
+    EXPECT_EQ(cluster.tessera({"backup", whole, "--scan"}).code, 0);
+    backup::Reader reader(whole);
+    backup::Writer writer(file, 1, false);
+    for (backup::Block block; reader.next(block);) {
+      backup::BlockBuilder builder;
+      for (backup::Entry& entry : block.entries) {
+        if (keeps(entry)) builder.add(entry);
+      }
+      if (builder.entries() > 0) writer.append(builder);
+    }
+    writer.commit();
+    return file;
   }
 };
 
@@ -64,9 +84,111 @@ TEST_F(Pages, ComeBackOnlyForAHeadThatNeedsThem) {
   EXPECT_FALSE(has_page("replaced"));
   for (const char* key : {"damaged", "deleted"})
     EXPECT_EQ(open().command("lindex", key, 0).reply.bytes, random_bytes(30'000, 1)) << key;
+  const std::string head = client.get("deleted").value;
+  pages["deleted"] = key_of_page("deleted", collection::PagedHead(head).levels.back().id, 0);
+  ASSERT_TRUE(has_page("deleted"));
   ASSERT_THAT(client.erase("deleted"), is_ok());
   EXPECT_TRUE(support::eventually([&] { return !has_page("deleted"); }))
       << "a restored page outlasts its head";
+}
+
+TEST_F(Pages, ThatAFileLacksAreNamedAndReplaceNothing) {
+  for (const char* key : {"broken", "sound"}) fill(key);
+  const std::string file = back_up_edited([](const backup::Entry& entry) {
+    return name_in(entry.key) != "broken" || !is_page(entry.key) || tail_of(entry.key).number != 0;
+  });
+  for (const char* key : {"broken", "sound"}) ASSERT_THAT(client.put(key, "text"), is_ok());
+  for (const char* flag : {"--check", "--overwrite"}) {
+    const support::Ran ran = cluster.tessera({"restore", file, flag});
+    EXPECT_NE(ran.code, 0);
+    EXPECT_THAT(ran.err, HasSubstr("except for [\"broken\"]"));
+  }
+  EXPECT_EQ(client.get("broken").value, "text");
+  EXPECT_EQ(open().command("lindex", "sound", 0).reply.bytes, random_bytes(30'000, 1));
+}
+
+TEST_F(Pages, OfAnExpiredHeadAreGoneAfterARestore) {
+  fill("list");
+  std::vector<std::string> pages;
+  const std::string file = back_up_edited([&](backup::Entry& entry) {
+    if (is_page(entry.key)) return true;
+    entry.expires_at_ms = 1;
+    const collection::PagedHead head(entry.value);
+    for (const collection::Level& level : head.levels) pages.push_back(key_of_page("list", level.id, 0));
+    return true;
+  });
+  ASSERT_FALSE(pages.empty());
+  on_each_server(&support::LocalCluster::kill);
+  on_each_server(&support::LocalCluster::start);
+  ASSERT_EQ(cluster.tessera({"accept-loss", "--yes"}).code, 0);
+  for (const char* flag : {"--without-archive", "--overwrite"}) {
+    EXPECT_THAT(cluster.tessera({"restore", file, flag}).out, HasSubstr("1 expired"));
+    for (const std::string& page : pages)
+      EXPECT_TRUE(open().call(allow_hidden(Request::get(page))).absent()) << flag;
+  }
+}
+
+// Each head has pages in both shards.
+class PagesInParts : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* key : kKeys) {
+      for (int i = 0; i < kLength; ++i)
+        ASSERT_THAT(client.command("rpush", key, random_bytes(9000, i)), is_ok());
+      ASSERT_TRUE(support::eventually([&] {
+        EXPECT_THAT(client.command("lset", key, 0, "first"), is_ok());
+        client.flush();
+        const std::string stored = client.get(key).value;
+        return oldest_level(key).pages > 20 && collection::PagedHead(stored).claims.empty();
+      }));
+    }
+  }
+
+  collection::Level oldest_level(const char* key) {
+    const std::string stored = client.get(key).value;
+    const auto head = collection::PagedHead::in(stored);
+    return head && !head->levels.empty() ? head->levels.back() : collection::Level{};
+  }
+
+  support::Ran back_up() {
+    // A dead node keeps its port reserved.
+    cluster.start("archiver-0");
+    cluster.kill("archiver-0");
+    const std::string address = cluster.address("archiver-0");
+    support::Process second(cluster.command({"backup", folder, "--part", "2/2", "--join", address}));
+    const support::Ran first = cluster.tessera({"backup", folder, "--part", "1/2", "--listen", address});
+    EXPECT_EQ(second.wait().code, 0);
+    return first;
+  }
+
+  static constexpr std::array kKeys{"a{@0}", "b{@1}"};
+  static constexpr int kLength = 60;
+  const support::LocalCluster cluster{{"--memory", "256MiB", "--shards", "2"}};
+  Client client{{cluster.config()}};
+  const std::string folder = cluster.dir() / "backup/";
+};
+
+TEST_F(PagesInParts, ComeBackWithThePartThatHasTheirHead) {
+  ASSERT_THAT(back_up().out, HasSubstr(" 1 keys"));
+  for (const int part : {0, 1}) {
+    for (const char* key : kKeys) std::ignore = client.erase(key);
+    ASSERT_EQ(cluster
+                  .tessera({"restore", folder, part == 0 ? "--keep-existing" : "--overwrite", "--part",
+                            part == 0 ? "1/2" : "2/2"})
+                  .code,
+              0);
+    EXPECT_EQ(Client({cluster.config()}).command("lrange", kKeys[part], 0, -1).reply.items.size(), kLength);
+    EXPECT_TRUE(client.get(kKeys[1 - part]).absent());
+  }
+}
+
+TEST_F(PagesInParts, ThatAreLostFailTheBackup) {
+  for (const char* key : kKeys) {
+    ASSERT_THAT(client.call(allow_hidden(Request::erase(key_of_page(key, oldest_level(key).id, 0)))),
+                is_ok());
+  }
+  EXPECT_THAT(back_up().err, HasSubstr("cannot read [\"a{@0}\", \"b{@1}\"]"));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", folder}).err, HasSubstr("lacks a shard"));
 }
 
 // Pages lie in blocks, and their heads in the log, whose servers survive.

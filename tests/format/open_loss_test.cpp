@@ -19,7 +19,8 @@ TEST(AnOpenLoss, MayHaveATagOfTheLastRelease) {
   const std::string plain = archive::encode(View{});
   std::string tagged = plain;
   tagged.insert(tagged.size() - 1, "\x84\x01");
-  EXPECT_EQ(archive::encode(archive::decode<View>(tagged).value()), plain);
+  EXPECT_EQ(archive::encode(archive::decode<View>(tagged).value()), tagged);
+  EXPECT_TRUE(archive::decode<View>(tagged).value().lacks_blocks);
 }
 
 }  // namespace

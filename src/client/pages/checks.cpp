@@ -1,6 +1,7 @@
 #include "client/pages/checks.h"
 
 #include "base/check.h"
+#include "client/routing/cluster.h"
 
 namespace tessera {
 namespace {
@@ -9,6 +10,8 @@ using collection::Level;
 using collection::PagedHead;
 
 constexpr uint64_t kReadAtOnce = 128;
+constexpr size_t kMostFoundLevels = 262'144;
+constexpr Duration kBetweenLooksForAView = 1ms;
 
 // The update that notes a check in the head, unless that names a level which it has not read.
 struct Note {
@@ -34,10 +37,36 @@ struct Note {
 
 }  // namespace
 
-bool Checks::is_due(Bytes head, uint64_t loss) const {
-  if ((loss == 0 && !host_.has_missed_pages()) || TESSERA_MUTANT(pushes_pass_a_lost_page)) return false;
+bool Checks::is_due(Bytes name, Bytes head, uint64_t loss) const {
+  if (TESSERA_MUTANT(pushes_pass_a_lost_page)) return false;
+  if (host_.shard_with_old_view(name) != nullptr) return collection::is_paged(head);
+  if (loss == 0 && !host_.has_missed_pages() && host_.cluster.trouble() == 0) return false;
   const std::optional<PagedHead> paged = PagedHead::in(head);
-  return paged && (paged->checked_loss != loss || host_.missed_page_of(*paged));
+  return paged && (paged->checked_loss != loss || host_.missed_page_of(*paged) ||
+                   !std::ranges::all_of(paged->levels, std::bind_front(&Checks::is_clear, this)));
+}
+
+bool Checks::is_clear(const Level& level) const {
+  const uint64_t trouble = host_.cluster.trouble();
+  return trouble == 0 || (trouble == found_in_ && found_.contains({level.id.low, level.id.high})) ||
+         TESSERA_MUTANT(pushes_await_the_acceptance);
+}
+
+// `trouble` is from before its pages were read.
+void Checks::note_found(Word level, uint64_t trouble) {
+  if (trouble == 0 || trouble != host_.cluster.trouble()) return;
+  if (std::exchange(found_in_, trouble) != trouble || found_.size() >= kMostFoundLevels) found_.clear();
+  found_.emplace(level.low, level.high);
+}
+
+// A view that this client has heard of may tell of a loss.
+Task<bool> Checks::await_view(Bytes name) {
+  for (const Time deadline = host_.usual_deadline(); const Shard* shard = host_.shard_with_old_view(name);) {
+    if (host_.env.now() >= deadline) co_return false;
+    host_.cluster.look_for_views(*shard);
+    co_await sleep_for(host_.env, kBetweenLooksForAView);
+  }
+  co_return true;
 }
 
 Task<Cause> Checks::pass(std::string name, uint64_t loss, Time deadline) {
@@ -60,18 +89,25 @@ Task<> Checks::run(std::string name, uint64_t loss, std::shared_ptr<Check> check
 Task<Cause> Checks::check_head(Bytes name, uint64_t loss) {
   Note note{loss};
   for (Cause last;;) {
+    if (!co_await await_view(name)) co_return kNoPagesInTime;
     const Reading found = co_await host_.read(name, host_.usual_deadline());
     const std::optional<PagedHead> head = paged_head_in(found);
     if (found.cause.status != TESSERA_OK || !head) co_return Cause{found.cause.status, found.cause.message};
-    const auto unread = std::ranges::find_if_not(head->levels, std::bind_front(&Note::covers, &note));
+    const auto unread = std::ranges::find_if(head->levels, [&](const Level& level) {
+      return !is_clear(level) || (head->checked_loss != loss && !note.covers(level));
+    });
     if (const std::optional<collection::PageId> missed = host_.missed_page_of(*head)) {
       if (last.status == TESSERA_LOST) co_return last;
       last = co_await read_pages(name, missed->level, missed->number, missed->number + 1);
+    } else if (unread != head->levels.end()) {
+      const uint64_t trouble = host_.cluster.trouble();
+      last = co_await read_pages(name, unread->id, 0, unread->pages);
+      if (last.status == TESSERA_OK) {
+        note.sound.push_back(unread->id);
+        note_found(unread->id, trouble);
+      }
     } else if (head->checked_loss == loss) {
       co_return Cause{};
-    } else if (unread != head->levels.end()) {
-      last = co_await read_pages(name, unread->id, 0, unread->pages);
-      if (last.status == TESSERA_OK) note.sound.push_back(unread->id);
     } else {
       const Cause noted = co_await host_.update(name, &Note::run, &note, PageHost::Room::kAlways);
       if (noted.status > TESSERA_CONFLICT && noted.status != TESSERA_UNKNOWN) co_return noted;

@@ -2,10 +2,12 @@
 // restore of the key would then discard it.
 //
 // After each accepted loss, the first writers read all of its pages, and note in the head that they are
-// there. Before that, only a client that has missed a page knows of it.
+// there. Before that, each writer does so for itself while a view says that some shard cannot read all its
+// keys.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/pages/host.h"
 
@@ -16,7 +18,7 @@ class Checks {
   explicit Checks(PageHost& host) : host_(host) {}
 
   // Whether a change of this stored head must wait for pass(). `loss` is the spec's count.
-  bool is_due(Bytes head, uint64_t loss) const;
+  bool is_due(Bytes name, Bytes head, uint64_t loss) const;
   // A check goes on after the deadline, and later calls wait for the same one.
   Task<Cause> pass(std::string name, uint64_t loss, Time deadline);
 
@@ -26,12 +28,18 @@ class Checks {
     std::optional<Cause> result;
   };
 
+  // Whether its pages have been found since the present trouble began, if there is any.
+  bool is_clear(const collection::Level& level) const;
+  void note_found(Word level, uint64_t trouble);
+  Task<bool> await_view(Bytes name);
   Task<> run(std::string name, uint64_t loss, std::shared_ptr<Check> check);
   Task<Cause> check_head(Bytes name, uint64_t loss);
   Task<Cause> read_pages(Bytes name, Word level, uint64_t first, uint64_t end);
 
   PageHost& host_;
   std::map<std::string, std::shared_ptr<Check>> running_;
+  uint64_t found_in_ = 0;  // See Cluster::trouble().
+  std::set<std::pair<uint64_t, uint64_t>> found_;
   Scope tasks_;
 };
 

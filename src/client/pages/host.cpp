@@ -168,6 +168,11 @@ bool PageHost::is_archived(Bytes name) {
   return owner != nullptr && !owner->view_is_behind() && owner->view().spec.archiving.keeps(name);
 }
 
+const Shard* PageHost::shard_with_old_view(Bytes name) const {
+  const Shard* shard = cluster.shard(cluster.shard_of({name, cluster.geometry().hash_seed}));
+  return shard != nullptr && shard->view_is_behind() ? shard : nullptr;
+}
+
 int64_t PageHost::now_ms() const { return cluster.peers().sender().clock().unix_ms(env.now()); }
 
 Time PageHost::usual_deadline() const {

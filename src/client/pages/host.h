@@ -11,6 +11,7 @@ namespace tessera {
 
 class Cluster;
 class Engine;
+class Shard;
 class Syncs;
 
 std::optional<collection::PagedHead> paged_head_in(const Reading& reading);
@@ -47,6 +48,8 @@ class PageHost {
   // The two differ while the client's view is behind. A final refusal may rest only on the second.
   bool may_archive(Bytes name);
   bool is_archived(Bytes name);
+  // The key's shard, if a server has shown that it has a later view. Otherwise null.
+  const Shard* shard_with_old_view(Bytes name) const;
   // An estimate, on which only progress may rest.
   int64_t now_ms() const;
   Time usual_deadline() const;

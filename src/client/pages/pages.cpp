@@ -1,7 +1,5 @@
 #include "client/pages/pages.h"
 
-#include <numeric>
-
 #include "base/check.h"
 #include "client/routing/cluster.h"
 #include "format/page_key.h"
@@ -34,12 +32,6 @@ bool has_unknown_form(const Reading& reading) {
          !reading.contents.value.starts_with(collection::kWhole) && !paged_head_in(reading);
 }
 
-SuspectLevel all_pages(Word id, uint64_t count, int64_t restored_ms = 0) {
-  SuspectLevel level{id, std::vector<uint32_t>(count), restored_ms};
-  std::iota(level.pages.begin(), level.pages.end(), 0);
-  return level;
-}
-
 }  // namespace
 
 // ---- Writes ----
@@ -60,7 +52,7 @@ Cause Pages::judge_run(Bytes name, Bytes head, bool memory_full) {
 }
 
 Cause Pages::judge_change(Bytes name, Bytes head, uint64_t loss) {
-  if (host_.cluster.settings().restores || !checks_.is_due(head, loss)) return {};
+  if (host_.cluster.settings().restores || !checks_.is_due(name, head, loss)) return {};
   wanted_for(name).check = loss;
   return kLacking;
 }
@@ -207,8 +199,9 @@ Task<> Pages::sweep_soon(std::string name, SuspectLevels levels) {
 }
 
 // A level is claimed before it has a page, and once only. So one that is neither claimed nor named never will
-// be.
+// be, unless its pages were spared when the head was read. Deleting them may take any time after that.
 Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
+  const int64_t read_ms = TESSERA_MUTANT(sweep_judges_by_its_end) ? INT64_MAX : host_.now_ms();
   Reading found = co_await host_.read(name, host_.usual_deadline());
   std::optional<PagedHead> head = paged_head_in(found);
   if (head && std::ranges::any_of(head->claims, std::bind_front(&Merges::has_lapsed, &merges_))) {
@@ -217,6 +210,7 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
     head = paged_head_in(found);
   }
   if (found.cause.status != TESSERA_OK || has_unknown_form(found)) co_return;
+  TESSERA_PROBE("sweep has read its head");
   const auto is_needed = [&head](const SuspectLevel& level) {
     return head &&
            (head->names(level.id) || (head->has_claim(level.id) && !TESSERA_MUTANT(sweep_ignores_claims)));
@@ -230,7 +224,7 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
       TaskGroup erasures(host_.env);
       for (const uint32_t number : std::span(level.pages).subspan(left)) {
         cache().drop({level.id, number});
-        erasures.spawn(erase(key_of_page(name, level.id, number), level.dropped), goes_on);
+        erasures.spawn(erase(key_of_page(name, level.id, number), level.dropped, read_ms), goes_on);
       }
       co_await erasures.join();
       if (goes_on) level.pages.resize(left);
@@ -239,15 +233,16 @@ Task<> Pages::sweep(std::string name, SuspectLevels& levels) {
   std::erase_if(levels, [](const SuspectLevel& level) { return level.pages.empty(); });
 }
 
-Task<bool> Pages::erase(std::string key, std::optional<int64_t> dropped) {
+Task<bool> Pages::erase(std::string key, std::optional<int64_t> dropped, int64_t read_ms) {
+  std::pair judged(dropped, read_ms);
   const auto unless_spared = [](void* context, tessera_item* page) {
-    return is_spared(page->expires_at_ms, page->earliest_ms,
-                     *static_cast<std::optional<int64_t>*>(context)) &&
+    const auto [its_dropped, its_read_ms] = *static_cast<decltype(judged)*>(context);
+    return is_spared(page->expires_at_ms, std::min(page->earliest_ms, its_read_ms), its_dropped) &&
                    !TESSERA_MUTANT(sweep_takes_restored_pages)
                ? TESSERA_KEEP
                : TESSERA_REMOVE;
   };
-  co_return (co_await host_.update(key, unless_spared, &dropped)).status <= TESSERA_ABSENT;
+  co_return (co_await host_.update(key, unless_spared, &judged)).status <= TESSERA_ABSENT;
 }
 
 }  // namespace tessera

@@ -68,7 +68,7 @@ class Pages {
   Task<Cause> fetch_all(std::string name, std::vector<collection::PageId> pages, Time deadline);
   Task<> sweep_soon(std::string name, SuspectLevels levels);
   Task<Cause> copy_level(collection::LevelCopy& copy, Time deadline);
-  Task<bool> erase(std::string key, std::optional<int64_t> dropped);
+  Task<bool> erase(std::string key, std::optional<int64_t> dropped, int64_t read_ms);
 
   PageHost host_;
   Merges merges_{host_};

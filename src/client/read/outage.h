@@ -8,6 +8,11 @@
 namespace tessera {
 
 // Waiting cannot cure these two, so they are reported at once.
+// Only a keeper gives a record up. A firewall refuses connections as a server that has ended does.
+inline constexpr Cause kServersGone{
+    TESSERA_LOST,
+    "the key's record is lost, since more of its servers have ended than the erasure code covers",
+    Cause::Kind::kRecordGone};
 inline constexpr Cause kRecordGone{
     TESSERA_LOST, "the key's record is lost, and only a restore can bring it back", Cause::Kind::kRecordGone};
 inline constexpr Cause kShardGone{TESSERA_LOST,

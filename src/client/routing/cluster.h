@@ -76,6 +76,8 @@ class Cluster {
   }
   // False if the key is not archived, by a view that is not known to be old.
   bool may_archive(KeyHash hash, Bytes key);
+  // It is 0 unless some shard cannot read all its keys, and then changes with each view of such a shard.
+  uint64_t trouble() const { return trouble_; }
   // Call it before open().
   void report_views_to(LossMarks& losses) { losses_ = &losses; }
   tessera_stats& stats() { return stats_; }
@@ -130,6 +132,7 @@ class Cluster {
   LossMarks* losses_ = nullptr;
   tessera_stats stats_{};
   uint64_t moments_ = 0;
+  uint64_t trouble_ = 0;
   int jobs_ = 0;
   Duration longest_step_ = 5ms;
   Time neglected_until_ = Time::min();

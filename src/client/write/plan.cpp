@@ -189,7 +189,9 @@ Cause Planner::attempt(const Submission& request) {
   remember_id(request);
   take_last_place();
   outcome().wrote_last = state_.present;
-  outcome().repeatable = request.has_id || request.forgets_ids;
+  // A restored head may have been dropped since, and its pages swept.
+  const bool names_pages = state_.type != TESSERA_STRING && collection::is_paged(state_.value);
+  outcome().repeatable = request.has_id || (request.forgets_ids && !names_pages);
   return {};
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A backup that succeeds holds every page of its collections, also if a restore was running at its instant.
 
 A restore may write a head before its pages. The backup notices the gap, but then asks the live cluster, which

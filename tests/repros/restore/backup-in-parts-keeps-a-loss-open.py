@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A backup fails if a key is unreadable, and one that has succeeded can end a later loss (docs/backup.md).
 
 After a first loss, which is restored in parts, some large lists lack pages. The next backup is taken in parts
@@ -31,7 +30,9 @@ with Archived(shards=2) as cluster:
         store("RPUSH", board, *(os.urandom(100) for _ in range(3000)))
     cluster.lose_blocks()
     for part in "1/2", "2/2":
-        cluster.must("restore", monday, "--keep-existing", "--without-archive", "--part", part)
+        cluster.must(
+            "restore", monday, "--keep-existing", "--without-archive", "--allow-torn", "--part", part
+        )
     cluster.must("restore", "--finish", "--without-archive")
     cluster.must("wait")
 
@@ -49,7 +50,7 @@ with Archived(shards=2) as cluster:
     cluster.lose_blocks()
     codes = []
     while len(codes) < 3 and 0 not in codes:
-        done = cluster.run("restore", tuesday, "--keep-existing", "--without-archive")
+        done = cluster.run("restore", tuesday, "--keep-existing", "--without-archive", "--allow-torn")
         codes.append(done.returncode)
         for name in re.findall(r'"(board:\d+)"', done.stderr.decode()):
             cluster.run("del", name)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """After a restore in parts, a large list that the game deleted meanwhile is absent or whole, and never
 "lost".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """The restore after a loss leaves a sound large list alone, although a firewall hides two servers for a
 while.
 

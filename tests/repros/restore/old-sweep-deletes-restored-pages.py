@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A large list that was deleted by mistake, and then restored in parts with --keep-existing, stays whole.
 
 The program that deleted it goes on deleting its pages, a few in each of its later calls, and never looks at

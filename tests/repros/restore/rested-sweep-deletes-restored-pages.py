@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A large list that was deleted by mistake and restored stays whole, however long the deleting program rests.
 
 That program makes a few more calls, and then none for 25 hours, in which the list is restored in one part and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A restore skips the keys that have expired, so they take no room (docs/backup.md).
 
 A backup has large lists that fill about half of the cluster, and that expire soon afterwards. New keys take

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A synced write of a large collection outlasts a power cut, also after a restore of that key
 (docs/archive.md).
 
@@ -42,7 +41,16 @@ with Apart(shards=2, apart=True) as cluster:
         os.system(f"ip rule add pref 9 {rule}")
         time.sleep(0.3)
 
-    cluster.must("restore", backup, "--key", KEY, "--overwrite")
+    restore = cluster.start("restore", backup, "--key", KEY, "--overwrite")
+    time.sleep(3)
+    if not CONTROL and restore.poll() is None:  # It may wait for the link, as long as it shows no list.
+        if store("EXISTS", KEY):
+            verdict(False, "the list serves before its pages are on disk")
+        os.system(f"ip rule del pref 9 {rule}")
+        restore.wait()
+        os.system(f"ip rule add pref 9 {rule}")
+    if restore.wait():
+        sys.exit("the restore failed")
     pushed = store("RPUSH", KEY, "sword")
     if synced := cluster.run("sync", KEY, timeout_ms=3000).returncode:
         verdict(not CONTROL, f"the sync exits with {synced}")

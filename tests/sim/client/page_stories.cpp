@@ -223,11 +223,37 @@ std::pair<std::string, std::string> lose_a_lists_page(Stage& stage, Trader& game
   return {page, bytes};
 }
 
-// This is `push-passes-an-unaccepted-loss`.
-void a_push_passes_a_loss_that_is_not_yet_accepted(Stage& stage) {
+// The head lies in the log of servers that survive, and the writer has every page in its cache.
+void a_push_meets_a_loss_that_is_not_yet_accepted(Stage& stage) {
   Trader game(stage, small_pages());
-  lose_a_lists_page(stage, game);
-  expect(push(game, "board") == TESSERA_LOST, "a list that has lost a page takes no push");
+  Words words = adding(0, 40);
+  words.front() = "rpush";
+  text_of(ask(game, words));
+  stage.await("its merges have ended", [&] { return game.store().is_tidy(); });
+  stage.until_folded();
+  stage.world.run_for(2s);
+  stage.edit([](Spec& spec) { spec.tuning.fold_age_ms = 600'000; });
+  stage.world.run_for(1s);
+  expect(push(game, "board") == TESSERA_OK, "a sound list takes a push");
+
+  const ShardImage image = stage.image();
+  const Segment segment = image.segments(stage.view().copies.front()).at(0);
+  const std::array holders{image.server(segment.columns.at(0).member),
+                           image.server(segment.columns.at(1).member)};
+  for (ServerProcess* holder : holders) holder->machine.pause();
+  stage.await("the keeper has noticed", [&] { return stage.view().lacks_blocks; });
+  stage.world.run_for(10ms);
+  const tessera_status status = push(game, "board");
+  expect(status == TESSERA_LOST || status == TESSERA_UNAVAILABLE,
+         "a list that may have lost a page takes no push");
+  text_of(ask(game, words, "new"));
+  stage.await("its merges have ended", [&] { return game.store().is_tidy(); });
+  expect(push(game, "new") == TESSERA_OK, "a list that has all its pages goes on");
+
+  for (ServerProcess* holder : holders) holder->machine.resume();
+  stage.await("the blocks are back", [&] { return !stage.view().lacks_blocks; });
+  expect(push(game, "board") == TESSERA_OK, "so does the first, once its pages are back");
+  expect(text_of(ask(game, {"lrange", "79", "-1"})) == "m39;moremore", "it has just the confirmed pushes");
 }
 
 void a_list_that_has_lost_a_page_takes_no_push(Stage& stage) {
@@ -318,31 +344,73 @@ void a_merge_stalls_beside_a_sweep(Stage& stage) {
   expect_members(other, 40);
 }
 
+struct Copied {
+  std::string head;
+  std::map<std::string, std::string> pages;
+};
+
+Copied copy_board(Trader& trader) {
+  Copied copied{trader.get("board")};
+  for (const collection::Level& level : head_of(trader).levels) {
+    for (uint32_t number = 0; number < level.pages; ++number) {
+      const std::string key = key_of_page("board", level.id, number);
+      copied.pages[key] = trader.call(allow_hidden(step(TESSERA_GET, key))).value;
+    }
+  }
+  return copied;
+}
+
+void put_pages(Trader& restorer, const Copied& copied, int64_t expiry_ms) {
+  for (const auto& [key, value] : copied.pages) {
+    tessera_request put = allow_hidden(step(TESSERA_PUT, key, value));
+    put.expiry = TESSERA_EXPIRY_AT;
+    put.expiry_ms = expiry_ms;
+    restorer.call(put);
+  }
+}
+
+void put_head(Trader& restorer, const Copied& copied) {
+  tessera_request put = allow_hidden(step(TESSERA_PUT, "board", copied.head));
+  put.delta = TESSERA_SORTED_SET;
+  restorer.call(put);
+}
+
 void a_restore_writes_pages_long_before_their_head(Stage& stage) {
   Trader game(stage, small_pages());
   fill(stage, game, 0, 40);
-  const std::string head = game.get("board");
-  std::map<std::string, std::string> pages;
-  for (const collection::Level& level : head_of(game).levels) {
-    for (uint32_t number = 0; number < level.pages; ++number) {
-      const std::string key = key_of_page("board", level.id, number);
-      pages[key] = game.call(allow_hidden(step(TESSERA_GET, key))).value;
-    }
-  }
+  const Copied copied = copy_board(game);
   game.call(step(TESSERA_DELETE, "board"));
-  Auditor restorer(stage);
-  for (const auto& [key, value] : pages) {
-    tessera_request put = allow_hidden(step(TESSERA_PUT, key, value));
-    put.expiry = TESSERA_EXPIRY_AT;
-    put.expiry_ms = expiry_of_restored_page(game.store().latest_time_ms());
-    restorer.lister.call(put);
-  }
+  Trader restorer(stage, small_pages({.restores = true}));
+  put_pages(restorer, copied, expiry_of_restored_page(game.store().latest_time_ms()));
   stage.must_reach("keeper swept pages");
   stage.world.run_for(17s);
-  tessera_request put = allow_hidden(step(TESSERA_PUT, "board", head));
-  put.delta = TESSERA_SORTED_SET;
-  restorer.lister.call(put);
-  expect_members(restorer.lister, 40);
+  put_head(restorer, copied);
+  expect_members(restorer, 40);
+}
+
+// It has found the level unneeded. Then a restore names that again, and the time of its pages runs out.
+void a_sweep_rests_through_a_restore(Stage& stage) {
+  Trader game(stage, small_pages());
+  fill(stage, game, 0, 40);
+  const Copied copied = copy_board(game);
+  const collection::Level level = head_of(game).levels.back();
+  game.call(step(TESSERA_DELETE, "board"));
+  stage.world.run_for(1s);
+  // Its first deletes, which it sends at once, are of pages that do not exist.
+  SuspectLevels levels{all_pages(level.id, level.pages + 64)};
+  Scope sweeping;
+  sweeping.spawn(game.store().sweep_pages("board", levels));
+  game.submit(step(TESSERA_GET, "other"));
+  stage.until_probe("sweep has read its head");
+  game.machine.pause();
+  Trader restorer(stage, small_pages({.restores = true}));
+  put_pages(restorer, copied, kSparedFromMs + restorer.store().latest_time_ms() + 2000);
+  put_head(restorer, copied);
+  stage.world.run_for(3s);
+  game.machine.resume();
+  stage.await("the sweep has ended", [&] { return sweeping.empty(); });
+  Trader reader(stage, small_pages());
+  expect_members(reader, 40);
 }
 
 // Renames "board" to "moved", as a gateway does.
@@ -452,6 +520,26 @@ void the_archive_always_has_a_heads_pages(Stage& stage) {
   expect(!collection::is_paged(game.get("board:new")), "an archived collection does not begin to have pages");
 }
 
+// A restore after a loss, or a new prefix, can bring a head to the disk before its pages.
+void a_sync_waits_for_the_pages(Stage& stage) {
+  const std::string name = key_in(stage, 0, "board");
+  Trader game(stage, small_pages());
+  text_of(ask(game, adding(0, 40), name));
+  stage.await("it has pages", [&] { return game.store().is_tidy(); });
+  start_archiving(stage, {"board"});
+  stage.await("every shard has both streams", [&] {
+    return std::ranges::all_of(stage.views(),
+                               [](const auto& each) { return each.second.streams.size() == 2; });
+  });
+  expect(game.call(step(TESSERA_SYNC, name)).status == TESSERA_OK, "the archive is whole");
+  stage.hold(stage.keeper(), copy_of(stage, 1));
+  const Stage::Pending synced = game.submit(step(TESSERA_SYNC, name));
+  stage.world.run_for(60ms);
+  expect(!synced->has_value(), "a sync waits for the shards of the pages");
+  stage.release(stage.keeper(), copy_of(stage, 1));
+  expect(stage.finish(synced).status == TESSERA_OK, "and then succeeds");
+}
+
 // No two of the writes fit in a head, and each comes before a merge has made room for it.
 template <bool kArchived>
 void a_burst_waits_for_room_in_its_head(Stage& stage) {
@@ -510,6 +598,8 @@ std::vector<Story> page_stories() {
   Stage::Cast two_groups = kRoomy;
   two_groups.servers = 10;
   two_groups.groups = two_groups.shards = 2;
+  Stage::Cast seven = kRoomy;
+  seven.servers = 7;
   Stage::Cast small = kRoomy;
   small.region_bytes = 2 * kMiB;
   Stage::Cast large = kRoomy;
@@ -531,11 +621,10 @@ std::vector<Story> page_stories() {
        a_list_that_has_lost_a_page_takes_no_push,
        kRoomy,
        {"pushes_pass_a_lost_page"}},
-      {"APushPassesALossThatIsNotYetAccepted",
-       a_push_passes_a_loss_that_is_not_yet_accepted,
-       kRoomy,
-       {},
-       "takes no push"},
+      {"APushMeetsALossThatIsNotYetAccepted",
+       a_push_meets_a_loss_that_is_not_yet_accepted,
+       seven,
+       {"pushes_await_the_acceptance"}},
       {"ASlowReadersPagesAreMergedAway",
        a_slow_readers_pages_are_merged_away,
        kRoomy,
@@ -548,6 +637,7 @@ std::vector<Story> page_stories() {
        a_restore_writes_pages_long_before_their_head,
        kRoomy,
        {"sweep_takes_restored_pages"}},
+      {"ASweepRestsThroughARestore", a_sweep_rests_through_a_restore, kRoomy, {"sweep_judges_by_its_end"}},
       {"ASweepMeetsThePagesOfARename",
        a_sweep_meets_the_pages_of_a_rename<true>,
        kRoomy,
@@ -561,6 +651,7 @@ std::vector<Story> page_stories() {
        the_archive_always_has_a_heads_pages,
        two_groups,
        {"pages_skip_the_archive"}},
+      {"ASyncWaitsForThePages", a_sync_waits_for_the_pages, two_groups, {"sync_leaves_out_pages"}},
       {"ABurstWaitsForRoomInItsHead", a_burst_waits_for_room_in_its_head<false>, large},
       {"ABurstWaitsForRoomInAnArchivedHead", a_burst_waits_for_room_in_its_head<true>, large},
       {"AFullClusterTakesRemovalsFromPages", a_full_cluster_takes_removals, small},
