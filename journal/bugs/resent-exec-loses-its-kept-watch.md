@@ -6,6 +6,8 @@
 
 **Cause.** A transaction on other keys dropped the kept watch.
 
-**Fix.** It passes the watch over, and leaves it in place. The cost is that the watch may abort one much later transaction on its keys. A transaction that shares a key with the failed one cannot be told from its repeat, and still uses the watch up.
+**Fix.** Only a transaction on exactly the same keys counts as the repeat, and uses the watch up. Others pass it over. The very next one is also guarded if it names a watched key, as it was before, since a repeat may have a new key for its receipt.
 
-**Tests.** `Commands.AKeptWatchOutlastsTransactionsOnOtherKeys`, and the script.
+A first fix took every transaction that shared a key, or had none, for the repeat. An independent test showed both faults of that: a report to the purchase's own log still used the watch up (`kept-watch-goes-with-a-publish`), and a forgotten watch aborted an unrelated `MULTI` a hundred transactions later (`stale-watch-drops-a-later-multi`). A later transaction on exactly the same keys still cannot be told from the repeat.
+
+**Tests.** `Commands.AKeptWatchOutlastsTransactionsOnOtherKeys`, and the three scripts.

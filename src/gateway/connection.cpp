@@ -87,7 +87,7 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
               static_cast<StreamEvents&>(*this), close_watch_),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {
   // Nothing has been sent, so this is when the kernel made the connection, however late it was accepted.
-  arrivals_.note_empty(now() - socket_->state().since_sent);
+  arrivals_.note_look(now() - socket_->state().since_sent, 0);
 }
 
 // Writes may be waiting for a close that it has not read.
@@ -186,15 +186,15 @@ void Connection::on_readable() {
   }
   socket_drained_ = received.bytes < room.size() && !socket_->was_cut_short();
   arrivals_.note_read(received.bytes);
-  look_if_drained();
+  date_arrivals();
   if (!socket_drained_ && session_.authenticated) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
   if (received.error != StreamError::kNone) on_end_of_input();
   wake_.soon();
 }
 
-void Connection::look_if_drained() {
+void Connection::date_arrivals() {
   const Time at = now();
-  if (socket_ && arrivals_.wants_a_look(at) && socket_->state().unread_bytes == 0) arrivals_.note_empty(at);
+  if (socket_ && arrivals_.wants_a_look(at)) arrivals_.note_look(at, socket_->state().unread_bytes);
 }
 
 // A client that has gone may have sent its commands again, or newer ones, so no more of these may start. One
@@ -626,7 +626,7 @@ void Connection::control_reading() {
 }
 
 void Connection::tend() {
-  look_if_drained();
+  date_arrivals();
   // The kernel takes more replies only when megabytes have gone, so a slow reader shows only in its queues.
   const bool unread = socket_ && (!out_.empty() || socket_->withholds() || ended_at_ || doubted_at_);
   if (unread) {

@@ -78,7 +78,7 @@ class Connection final : StreamEvents, Guarded {
   }
   bool output_full() const;
   void send();
-  void look_if_drained();
+  void date_arrivals();
   void on_end_of_input();
   void check_client();
   bool in_doubt_of_client() const;

@@ -303,12 +303,15 @@ TEST_F(Commands, AKeptWatchOutlastsTransactionsOnOtherKeys) {
     return redis("EXEC");
   };
   ASSERT_EQ(redis("WATCH gold"), kOk);
-  ASSERT_THAT(exec("MSET gold 40 full:a 1"), is_error("OOM"));
-  EXPECT_EQ(exec("INCR errors"), "*1\r\n:1\r\n");
-  EXPECT_THAT(exec("INCR full:errors"), is_error("OOM"));
+  const std::string purchase = "MSET gold 40 bag sword full:a 1";
+  ASSERT_THAT(exec(purchase), is_error("OOM"));
   gateway.connect()("SET gold 150");
-  EXPECT_EQ(exec("INCR errors"), "*1\r\n:2\r\n");
-  EXPECT_EQ(exec("SET gold 40"), "*-1\r\n");
+  EXPECT_EQ(exec("MSET gold 40 receipt 1"), "*-1\r\n");
+  for (const std::string other : {"INCR errors", "PUBLISH alerts failed", "SET bag prize", "INCR gold"})
+    EXPECT_THAT(exec(other), testing::StartsWith("*1\r\n")) << other;
+  EXPECT_THAT(exec("INCR full:errors"), is_error("OOM"));
+  EXPECT_EQ(exec(purchase), "*-1\r\n");
+  EXPECT_THAT(exec(purchase), is_error("OOM")) << "the watch has ended";
 }
 
 TEST_F(Commands, AnExecThatFailsKeepsItsWatchForTheNextAttempt) {

@@ -31,8 +31,12 @@ Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
   if (!session.multi.open) throw Refusal("ERR EXEC without MULTI");
   Multi multi = std::exchange(session.multi, {});
   if (multi.watch.left_over && !multi.watch.versions.empty() &&
-      multi.watch.left_over->is_foreign_to(multi.keys))
-    session.multi.watch = std::exchange(multi.watch, {});
+      !multi.watch.left_over->may_equal(multi.named)) {
+    session.multi.watch = multi.watch;
+    session.multi.watch.is_passed_over = true;
+    // It may still be the same transaction, with a new key for its receipt or the like.
+    if (multi.watch.is_passed_over || !multi.named.has_any_of(multi.watch.keys.view())) multi.watch = {};
+  }
   if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session);
   if (multi.interrupted) session.multi.keep_watch_of(std::move(multi));
   throw Refusal("EXECABORT Transaction discarded because of previous errors.");
@@ -151,20 +155,22 @@ bool KeySet::add(const KeyList& keys) {
   return fits;
 }
 
-bool KeySet::is_foreign_to(const KeySet& other) const {
-  return !is_open_ && !other.is_open_ && !other.hashes_.empty() &&
-         std::ranges::none_of(other.hashes_, [this](size_t hash) { return hashes_.contains(hash); });
+bool KeySet::has_any_of(Args keys) const {
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (hashes_.contains(std::hash<Bytes>()(keys[i]))) return true;
+  }
+  return false;
 }
 
 void Multi::spoil(Args words, bool temporary) {
   spoiled |= open;
   if (!open || !temporary) return;
   interrupted = true;
-  if (words.empty()) return keys.leave_open();
+  if (words.empty()) return named.leave_open();
   try {
-    keys.add(resolve(words).keys_in(words.from(1)));
+    named.add(resolve(words).keys_in(words.from(1)));
   } catch (const CommandError&) {
-    keys.leave_open();
+    named.leave_open();
   }
 }
 
@@ -180,7 +186,7 @@ void Multi::keep_watch_of(Multi ended) {
   if (ended.watch.versions.empty() && !ended.watch.failed) return;  // It may have passed an earlier one over.
   clear();
   watch = std::move(ended.watch);
-  if (!watch.left_over) watch.left_over = std::move(ended.keys);
+  if (!watch.left_over) watch.left_over = std::move(ended.named);
 }
 
 Footprint Multi::footprint() const {
@@ -194,6 +200,7 @@ void Multi::queue(const Command& command, Args args, Reply& reply) {
   if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
     throw Overrun("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
+  named.add(command.keys_in(args));
   if (!keys.add(command.keys_in(args))) throw Overrun(kTooManyKeys);
   if (refused)
     return reply.error("ERR not applied: the MULTI before it was refused; send MULTI again, or DISCARD");

@@ -15,7 +15,8 @@ class KeySet {
   bool add(const KeyList& keys);
   // Some of them are not known.
   void leave_open() { is_open_ = true; }
-  bool is_foreign_to(const KeySet& other) const;
+  bool may_equal(const KeySet& other) const { return is_open_ || other.is_open_ || hashes_ == other.hashes_; }
+  bool has_any_of(Args keys) const;
 
  private:
   std::set<size_t> hashes_;
@@ -26,9 +27,10 @@ struct Watch {
   OwnedArgs keys;                         // Of the WATCHes that have succeeded.
   std::vector<tessera_version> versions;  // Of each key's value, or of its mark if it was absent.
   bool failed = false;                    // A WATCH has failed, so EXEC must not run.
-  // Its EXEC has failed, and may be sent again. A pooled connection may go on to other work instead, so a new
-  // WATCH drops it, and a transaction that has none of these keys passes it over.
+  // The keys of the commands whose EXEC has failed, and may be sent again. A pooled connection may go on to
+  // other work first or instead, so only a transaction on the same keys, or a new WATCH, ends this one.
   std::optional<KeySet> left_over;
+  bool is_passed_over = false;  // Another transaction has come since.
 };
 
 struct Multi {
@@ -59,7 +61,8 @@ struct Multi {
       false;  // The MULTI itself was. Nobody knows whether the commands behind it were meant for it.
   bool spoiled = false;      // A command was refused inside MULTI, so EXEC must not run.
   bool interrupted = false;  // That refusal was temporary.
-  KeySet keys;
+  KeySet keys;               // Watched or named.
+  KeySet named;              // By its commands.
   CommandList queued;
 };
 
