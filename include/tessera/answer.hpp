@@ -9,15 +9,17 @@
 namespace tessera {
 inline namespace v3 {
 
-// How a write ended. There is no conversion to bool, which would hide the third case.
+// How a write ended. There is no conversion to bool, which would hide the last two cases.
 enum class [[nodiscard]] Outcome : std::uint8_t {
   kApplied,     // It took effect, once.
   kNotApplied,  // It did not take effect and never will.
   kUnknown,     // It may have taken effect, or may still. Repeat it only with a request id or a version.
+  kSpent,  // A different write with its request id took effect, which may be an earlier try of its order.
 };
 
 constexpr Outcome outcome_of(std::uint32_t status) {
   if (status == TESSERA_OK) return Outcome::kApplied;
+  if (status == TESSERA_SPENT) return Outcome::kSpent;
   return status == TESSERA_UNKNOWN ? Outcome::kUnknown : Outcome::kNotApplied;
 }
 
@@ -80,6 +82,11 @@ struct [[nodiscard]] Answer {
   }
 
   Outcome outcome() const { return outcome_of(status); }
+  // Of an increment. A repeat has none once the key has been written again.
+  std::optional<std::int64_t> sum() const {
+    if (status != TESSERA_OK || (repeated && version.slot == 0)) return std::nullopt;
+    return counter;
+  }
   // A get that is neither found nor absent has failed.
   bool found() const { return status == TESSERA_OK; }
   bool absent() const { return status == TESSERA_ABSENT; }

@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from . import _abi
+from . import _abi, _requests
 from ._requests import end_of, share_a_key
 from ._results import Error, Status, error_of
 
@@ -108,6 +108,16 @@ class Connection:
             deadline = time.monotonic() + timeout
             self._await_interrupted_writes(requests, deadline)
             timeout = deadline - time.monotonic()
+        if (
+            self._owed
+            and requests
+            and requests[0].op == _abi.COUNTER_GET
+            and requests[0].keys[0] in self._owed
+        ):
+            # Otherwise the next addition would complete what this read has shown to be missing.
+            _, unpaid = self.run([_requests.request(_abi.COUNTER_ADD, requests[0].keys[0])], bool, timeout)
+            if unpaid:
+                return {}, [Error(Status.UNAVAILABLE, f"an interrupted addition is still open: {unpaid[0]}")]
         # Tags never repeat, so the late results of a call that Ctrl-C ended can be told apart.
         first_tag, count = self._next_tag, len(requests)
         self._next_tag += count

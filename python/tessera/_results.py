@@ -21,10 +21,11 @@ class Status(IntEnum):
     LOST = 7
     UNKNOWN = 8
     DENIED = 9
+    SPENT = 10
 
 
 class Error(Exception):
-    """A request failed. Unless this is an OutcomeUnknown, it was not applied and never will be."""
+    """A request failed. Unless it is an OutcomeUnknown or IdSpent, it was not applied and never will be."""
 
     def __init__(self, status: Status, message: str) -> None:
         super().__init__(status, message)
@@ -39,8 +40,12 @@ class OutcomeUnknown(Error):
     """The write may have been applied, or may still be. Repeat it only with a request id or if_version."""
 
 
+class IdSpent(Error):
+    """A different write with this request id has been applied. If both stand for one order, that is done."""
+
+
 def error_of(status: int, message: bytes) -> Error:
-    kind = OutcomeUnknown if status == Status.UNKNOWN else Error
+    kind = {Status.UNKNOWN: OutcomeUnknown, Status.SPENT: IdSpent}.get(Status(status), Error)
     return kind(Status(status), message.decode(errors="replace"))
 
 
@@ -97,7 +102,7 @@ class Write(NamedTuple):
     applied: bool
     version: Version
     repeated: bool
-    """The request id had been applied already, by an earlier call or an earlier attempt of this one."""
+    """An earlier call had applied it, with the same request id."""
 
     def __bool__(self) -> bool:
         return self.applied
@@ -124,7 +129,7 @@ class StepResult(NamedTuple):
 
 
 class Repeat(Enum):
-    """What a command on a collection returns if it had been applied already. Its reply is not kept."""
+    """What a repeat returns in place of a sum or a reply, which was not kept."""
 
     REPEATED = 0
 

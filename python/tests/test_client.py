@@ -20,8 +20,10 @@ from tessera import (
     Client,
     Error,
     Expiring,
+    IdSpent,
     Item,
     OutcomeUnknown,
+    Repeat,
     Status,
     Step,
     _abi,
@@ -140,9 +142,13 @@ def test_batches_longer_than_the_limit_in_flight(client: Client) -> None:
 
 def test_a_request_id_applies_once(client: Client) -> None:
     assert client.increment("coins", -5, request_id="a") == -5
-    client.increment("coins", -5, request_id="a")
-    assert client.get("coins") == b"-5"
-    assert client.put("coins", "0", request_id="a").repeated
+    assert client.increment("coins", -5, request_id="a") == -5
+    assert client.increment("coins", -5, request_id="b") == -10
+    assert client.increment("coins", -5, request_id="a") is Repeat.REPEATED
+    pytest.raises(IdSpent, client.increment, "coins", 5, request_id="a")
+    pytest.raises(IdSpent, client.put, "coins", "0", request_id="a")
+    pytest.raises(IdSpent, client.update, "coins", lambda _: "0", request_id="a")
+    assert client.get("coins") == b"-10"
 
 
 def test_expiry(client: Client) -> None:
@@ -481,7 +487,8 @@ def test_an_interrupted_commit_precedes_the_next_write(own_cluster: Path) -> Non
         assert client.multi_get(["position", "bag"]) == [b"shop", b"sword"]
 
 
-def test_the_next_addition_completes_an_interrupted_one(own_cluster: Path) -> None:
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_the_next_call_completes_an_interrupted_addition(own_cluster: Path, reads_first: bool) -> None:
     with Client(own_cluster / "cluster.toml") as client:
         with frozen(own_cluster):
             with pytest.raises(ZeroDivisionError):
@@ -489,6 +496,7 @@ def test_the_next_addition_completes_an_interrupted_one(own_cluster: Path) -> No
                 client.add_to_counter("kills", 5, timeout=2)
             with pytest.raises(Error):
                 client.add_to_counter("kills", 100, timeout=2.5)
+        assert not reads_first or client.get_counter("kills") == 5
         client.add_to_counter("kills", 1)
         client.add_to_counter("kills", 1)
         assert client.get_counter("kills") == 7

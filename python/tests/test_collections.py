@@ -29,7 +29,7 @@ def test_refusals_raise(client: Client) -> None:
 
 def test_a_request_id_applies_once(client: Client) -> None:
     assert client.command("rpush", "coll:jobs", "a", request_id="job", ttl=1000) == 1
-    assert client.command("rpush", "coll:jobs", "a", request_id="job") is Repeat.REPEATED
+    assert client.command("rpush", "coll:jobs", "a", request_id="job", ttl=1000) is Repeat.REPEATED
 
 
 def test_commands_are_steps(client: Client) -> None:

@@ -88,7 +88,7 @@ def test_a_handler_may_start_an_operation_anywhere(config: Path) -> None:
             assert client.flush() == 0
             if not struck:
                 break
-        assert sorted(each.result() for each in started) == list(range(1, len(started) + 1))
+        assert {each.result() for each in started} == set(range(1, len(started) + 1))
 
 
 def test_asyncio_goes_on_wherever_a_handler_raises(config: Path) -> None:

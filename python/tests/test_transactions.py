@@ -32,6 +32,8 @@ def test_a_function_runs_once_for_a_request_id(client: Client) -> None:
     client.put("t:ann", "1", ttl=1000)
     assert not client.transact(["t:ann", "t:bo"], move_coin, request_id="trade").repeated
     assert client.transact(["t:ann", "t:bo"], move_coin, request_id="trade").repeated
+    assert client.transact(["t:bo", "t:ann"], move_coin, request_id="trade").repeated
+    assert client.transact(["t:bo", "t:ann"], lambda _: None, request_id="trade").repeated
     assert not client.transact(["t:ann", "t:bo"], move_coin)
     assert client.multi_get(["t:ann", "t:bo"]) == [b"0", b"1"] and (client.ttl("t:ann") or 0) <= 1001
     assert client.transact(["t:ann", "t:bo"], lambda _: [Action.REMOVE, Action.KEEP])

@@ -14,6 +14,7 @@ namespace tessera::cli {
 constexpr int kNotApplied = 1;   // Also "absent", and "no" to a question.
 constexpr int kBadInput = 2;     // Bad usage too.
 constexpr int kUnavailable = 3;  // Or the outcome is unknown.
+constexpr int kIdSpent = 4;
 
 constexpr int exit_code(tessera_status status) {
   switch (status) {
@@ -26,6 +27,8 @@ constexpr int exit_code(tessera_status status) {
     case TESSERA_INVALID:
     case TESSERA_DENIED:
       return kBadInput;
+    case TESSERA_SPENT:
+      return kIdSpent;
     default:
       return kUnavailable;
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "format/id_life.h"
+#include "format/id_list.h"
 #include "format/spec.h"
 
 namespace tessera {
@@ -20,12 +21,7 @@ inline RequestId deleted_during(uint64_t load, int64_t now_ms) {
 // Whether the key has had a value since that load began. The ghost outlasts its entry's own life.
 inline bool has_lived_during(uint64_t load, const Record& record) {
   if (load == 0 || !record.ghost) return load != 0;
-  const RequestId wanted = deleted_during(load, 0);
-  for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
-    const auto id = tessera::load<RequestId>(&record.request_ids[at]);
-    if (id.low == wanted.low && id.high == wanted.high) return true;
-  }
-  return false;
+  return has_id(record.request_ids, deleted_during(load, 0));
 }
 
 }  // namespace tessera

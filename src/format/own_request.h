@@ -34,6 +34,18 @@ constexpr tessera_request make_brief(tessera_request transaction, int64_t prepar
   return allow_hidden(transaction);
 }
 
+// Such a function may add these to the `reserved_type` of its first item.
+//
+// The caller would lose something if the write ended as unknown. So that leaves a trace (format/id_list.h) if
+// it has no request id, and outwaits a failover that finds it in doubt.
+constexpr uint32_t kAwaitsItsFate = 1 << 8;
+// With TESSERA_KEEP: the update is applied and spends its id, though the key keeps its value and its version.
+constexpr uint32_t kSpendsItsId = 1 << 9;
+
+// A write's `cursor` needs no mark. This one says that the write carries out a function, which the Python
+// package has run by itself. Any higher one is a digest that stands for the write. See client/repeats.h.
+constexpr uint64_t kStandsForAFunction = 1;
+
 // A get of a collection fails, so that no user takes its head for a string. The head is its value even so.
 constexpr const char* kHoldsCollection = "the key holds a collection, and not a string";
 constexpr bool is_head(const tessera_result& get) {

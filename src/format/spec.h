@@ -28,7 +28,7 @@ struct Geometry {
   uint32_t lease_ms = 0;
   uint32_t max_value_bytes =
       0;  // Any number. The largest record must fit a segment and a quarter of the log.
-  uint32_t max_request_ids = 0;    // That one key remembers.
+  uint32_t max_request_ids = 0;    // Entries in the list of one key. See id_list.h.
   uint32_t view_bytes = 0;         // Room for one shard's view in a server's directory.
   uint32_t max_segments = 0;       // Of one shard. Any number.
   uint64_t extent_bytes = 0;       // The unit in which a server's memory is handed out.

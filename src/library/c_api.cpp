@@ -207,8 +207,8 @@ void tessera_get_stats(const tessera_client* client, tessera_stats* stats) {
 }
 
 const char* tessera_status_name(tessera_status status) {
-  constexpr std::array kNames{"ok",   "absent",      "conflict", "invalid", "full",
-                              "busy", "unavailable", "lost",     "unknown", "denied"};
+  constexpr std::array kNames{"ok",          "absent", "conflict", "invalid", "full", "busy",
+                              "unavailable", "lost",   "unknown",  "denied",  "spent"};
   return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "not a status";
 }
 

@@ -22,7 +22,7 @@ struct Findings {
 
   uint64_t operations = 0;
   uint64_t trades = 0;  // Of those.
-  std::array<uint64_t, TESSERA_DENIED + 1> by_status{};
+  std::array<uint64_t, TESSERA_SPENT + 1> by_status{};
   std::chrono::nanoseconds longest_wait{0};
   std::string longest_waiter;
   uint64_t unserved = 0;  // Failed, though their deadlines left the cluster the promised time.

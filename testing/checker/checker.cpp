@@ -29,6 +29,33 @@ std::optional<Contradiction> find_borrowed_version(std::span<const Operation> op
   return {};
 }
 
+// Only an equal write is a repeat, and only a different one finds its id spent. Functions count as equal.
+std::optional<Contradiction> find_false_repeat(std::span<const Operation> operations) {
+  const auto change_of = [](const Operation& write) {
+    return std::tuple(write.op, write.op == TESSERA_PUT ? write.value : Value{}, write.delta);
+  };
+  std::multimap<uint64_t, const Operation*> spenders;
+  for (const Operation& write : operations) {
+    if (write.request_id != 0 && !write.repeated &&
+        (write.status == TESSERA_OK || write.status == TESSERA_UNKNOWN))
+      spenders.emplace(write.request_id, &write);
+  }
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const Operation& write = operations[index];
+    if (!write.repeated && write.status != TESSERA_SPENT) continue;
+    const auto [first, end] = spenders.equal_range(write.request_id);
+    const auto explains = [&](const auto& each) {
+      return (change_of(*each.second) == change_of(write)) == write.repeated;
+    };
+    if (first != end && std::none_of(first, end, explains)) {
+      return Contradiction{write.repeated ? "another write with a used id was taken for a repeat"
+                                          : "a repeat was taken for another write",
+                           {index, static_cast<uint32_t>(first->second - operations.data())}};
+    }
+  }
+  return {};
+}
+
 // A put gets the all-zero version only if a concurrent write has replaced its value, or that has expired at
 // once.
 std::optional<Contradiction> find_lone_put_replaced(std::span<const Operation> operations) {
@@ -86,6 +113,7 @@ std::optional<Contradiction> find_replaced_put_seen(std::span<const Operation> o
 std::optional<Contradiction> find_contradiction(std::span<const Operation> operations, const Limits& limits) {
   try {
     if (auto contradiction = find_borrowed_version(operations)) return contradiction;
+    if (auto contradiction = find_false_repeat(operations)) return contradiction;
     if (auto contradiction = find_lone_put_replaced(operations)) return contradiction;
     const Problem problem = reduce(operations);
     if (auto contradiction = find_stale_read(problem)) return contradiction;

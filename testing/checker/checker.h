@@ -2,8 +2,9 @@
 //
 // An applied write takes effect once, between its start and its end. An unknown one takes effect at most
 // once, at any time after its start. Any other is never seen. A version names one value and never returns.
-// A value may vanish once some clock has reached its expiry. Writes with one request id apply once, so a
-// history must not repeat an id later than the store remembers it. Every key starts absent.
+// A value may vanish once some clock has reached its expiry. Writes with one request id apply once, and only
+// a later sending is a repeat. So a history must not repeat an id later than the store remembers it. Every
+// key starts absent.
 #pragma once
 
 #include <span>

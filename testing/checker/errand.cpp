@@ -78,9 +78,13 @@ Errand::Errand(KeyGroup& group, uint64_t number, uint64_t seed) : group_(&group)
   // A put is sure to spend the id.
   const bool puts = std::ranges::any_of(
       steps_, [](const Step& step) { return step.op == TESSERA_PUT || step.action == TESSERA_WRITE; });
-  uint32_t& ids = group.keys[keys.front()].ids;
-  if (puts && !alone_ && group.next_id <= group.last_id && ids < group.ids_of_a_key && random() % 4 == 0) {
-    ++ids;
+  // Either end may come first in a repeat.
+  uint32_t& first_ids = group.keys[keys.front()].ids;
+  uint32_t& last_ids = group.keys[keys.back()].ids;
+  if (puts && !alone_ && group.next_id <= group.last_id &&
+      std::max(first_ids, last_ids) < group.ids_of_a_key && random() % 4 == 0) {
+    ++first_ids;
+    if (keys.size() > 1) ++last_ids;
     record_.request_id = group.next_id++;
     id_bytes_ = std::to_string(record_.request_id);
   }

@@ -2,6 +2,7 @@
 // check_serial. The simulator and the chaos tests share it. It does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <span>
 
@@ -40,6 +41,8 @@ class Errand {
   // A snapshot of the whole group.
   explicit Errand(KeyGroup& group);
 
+  // For a repeat.
+  void reverse_steps() { std::ranges::reverse(steps_); }
   // Starts a new record(). The errand must then stay where it is until its answer.
   tessera_request send(Time now);
   // `steps` are the results of a transaction's steps.

@@ -98,8 +98,8 @@ std::string describe(const Operation& operation) {
   constexpr std::array kOps{"get", "put", "delete", "increment", "expire", "update", "scan"};
   constexpr std::array kConditions{"", " if absent", " if present", " if "};
   constexpr std::array kActions{"keep", "write", "remove"};
-  constexpr std::array kStatuses{"ok",   "absent",      "conflict", "invalid", "full",
-                                 "busy", "unavailable", "lost",     "unknown", "denied"};
+  constexpr std::array kStatuses{"ok",          "absent", "conflict", "invalid", "full", "busy",
+                                 "unavailable", "lost",   "unknown",  "denied",  "spent"};
   std::ostringstream text;
   text << '[' << operation.start << ", "
        << (operation.end == kNever ? "never" : std::to_string(operation.end)) << "] client "

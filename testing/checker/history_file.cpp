@@ -40,7 +40,7 @@ void for_each_field(AnyOperation& o, Field field) {
   field(o.condition, TESSERA_IF_VERSION);
   field(o.expiry, TESSERA_EXPIRY_AT);
   field(o.action, TESSERA_REMOVE);
-  field(o.status, TESSERA_DENIED);
+  field(o.status, TESSERA_SPENT);
   version(o.if_version);
   value(o.value);
 }

@@ -16,8 +16,7 @@ bool is_refusal(const Operation& operation) {
   return operation.status == TESSERA_ABSENT || operation.status == TESSERA_CONFLICT;
 }
 
-// A write that a fault made the library try again can find its own request id, and so end as repeated.
-bool is_in_doubt(const Operation& write) { return write.status == TESSERA_UNKNOWN || write.repeated; }
+bool is_in_doubt(const Operation& write) { return write.status == TESSERA_UNKNOWN; }
 
 // An update whose last run asked for no change is a read of what it was shown.
 bool changes_nothing(const Operation& update) {
@@ -184,8 +183,8 @@ class Reducer {
 
   void add_if_answered(uint32_t index) {
     const Operation& operation = operations_[index];
+    if (operation.repeated || operation.status == TESSERA_SPENT) return add_repeat(index);
     if (operation.status != TESSERA_OK && !is_refusal(operation)) return;
-    if (operation.repeated) return add_repeat(index);
     const size_t first_step = steps_.size();
     add_answered(index);
     if (!is_refusal(operation) || operation.request_id == 0) return;
@@ -218,6 +217,10 @@ class Reducer {
     if (operation.request_id == 0) throw Contradiction{"a write without a request id was repeated", {index}};
     uint32_t& first = requests_[operation.request_id].first_repeat;
     if (first == kNoIndex || operation.end < operations_[first].end) first = index;
+    if (operation.op != TESSERA_INCREMENT || !operation.result.value.recorded()) return;
+    if (!operation.result.version.none()) return void(saw(index, operation.result));
+    if (operation.result.value != Value::integer(0))
+      throw Contradiction{"a repeat with no version returned a sum", {index}};
   }
 
   void add_read(uint32_t index, const Item& item) {

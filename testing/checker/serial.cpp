@@ -47,7 +47,7 @@ std::optional<uint32_t> deleted_key(const Transaction& transaction) {
 std::optional<State> after(const Transaction& transaction, State state) {
   if ((state.spent_ids & id_bit(transaction)) != 0)
     return transaction.outcome == End::kRepeated ? std::optional(state) : std::nullopt;
-  if (transaction.outcome == End::kRepeated && !transaction.writes()) return std::nullopt;
+  if (transaction.outcome == End::kRepeated) return std::nullopt;
   int64_t passed_ms = 0;                                   // The latest expiry that it has found passed,
   int64_t ahead_ms = std::numeric_limits<int64_t>::max();  // and the earliest that it has found ahead.
   for (const Access& access : transaction.accesses) {

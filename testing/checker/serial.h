@@ -49,7 +49,7 @@ struct Transaction {
   enum class End : uint8_t {
     kUnknown,   // It takes effect at most once, at any time after its start.
     kDone,      // It took effect between its start and its end. A refusal is one that only reads.
-    kRepeated,  // Its request id had been spent by its end, perhaps by itself.
+    kRepeated,  // Its request id had been spent by its end, by another sending.
     kFailed,    // It is never seen.
   };
 

@@ -1,6 +1,7 @@
 #include "sim/archiver.h"
 
 #include "archive/snapshot.h"
+#include "format/id_list.h"
 
 namespace tessera::sim {
 namespace {
@@ -133,7 +134,7 @@ ArchivedKeys keys_of(const archiver::Snapshot& snapshot, uint64_t losses_accepte
   const auto add = [&](std::span<const archiver::Entry> entries) {
     for (const archiver::Entry& entry : entries) {
       const ArchivedKey state{entry.absent, std::string(entry.value), entry.expires_at_ms,
-                              entry.request_ids.size() / sizeof(RequestId)};
+                              entry.request_ids.size() / sizeof(RequestId) / kEntriesOfAnId};
       if (!keys.emplace(entry.key, state).second)
         throw Violation("broken promise: a key would be restored twice", Harm::kBrokenRule);
     }

@@ -237,6 +237,7 @@ void ClientProcess::finish(tessera_result result) {
                       .value = std::string(Bytes(result.value.data, result.value.size)),
                       .version = result.version,
                       .expires_at_ms = result.expires_at_ms,
+                      .counter = result.counter,
                       .message = result.message});
 }
 

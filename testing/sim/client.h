@@ -34,6 +34,7 @@ struct Answer {
   std::string value;
   tessera_version version{};
   int64_t expires_at_ms = 0;
+  int64_t counter = 0;
   std::string message;
 };
 
@@ -55,9 +56,9 @@ class Ledger {
   std::set<std::string> traded_keys;
   std::function<void(const checker::History& reads)> on_scan;
   Polls polls;
-  std::array<uint64_t, TESSERA_DENIED + 1> answers{};  // By status.
-  int64_t most_wall_error_ms = 0;                      // That any machine may get.
-  bool clocks_drift = false;                           // Whether monotonic clocks may run fast or slow.
+  std::array<uint64_t, TESSERA_SPENT + 1> answers{};  // By status.
+  int64_t most_wall_error_ms = 0;                     // That any machine may get.
+  bool clocks_drift = false;                          // Whether monotonic clocks may run fast or slow.
 
  private:
   Network& network_;

@@ -2,6 +2,7 @@
 
 #include "client/job.h"
 #include "client/step_report.h"
+#include "format/id_list.h"
 
 namespace tessera::sim {
 namespace {
@@ -32,7 +33,7 @@ void Trades::add_group() {
   group.value_bytes = trades.value_bytes;
   group.longest_life_ms = trades.longest_life_ms;
   group.last_id = plan_.faults.disasters > 0 ? 0 : checker::kMostRequestIds;
-  group.ids_of_a_key = cluster_.layout.spec.geometry.max_request_ids;
+  group.ids_of_a_key = cluster_.layout.spec.geometry.max_request_ids / kEntriesOfAnId;
   group.met_faults = !expects_answers_;
   for (const Group::Key& key : group.keys) cluster_.ledger.traded_keys.insert(key.name);
 }
@@ -56,8 +57,11 @@ void Trades::send_new(ClientProcess& client, uint32_t follow_ups) {
   }
   Dice& dice = cluster_.world.dice;
   Group& group = groups_.back();
-  if (group.to_repeat != nullptr && dice.one_in(3))
-    return send(client, group, *std::exchange(group.to_repeat, nullptr), follow_ups);
+  if (group.to_repeat != nullptr && dice.one_in(3)) {
+    checker::Errand repeat = *std::exchange(group.to_repeat, nullptr);
+    if (dice.one_in(2)) repeat.reverse_steps();
+    return send(client, group, std::move(repeat), follow_ups);
+  }
   send(client, group, {group, ++errands_, dice.next()}, follow_ups);
 }
 

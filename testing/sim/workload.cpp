@@ -3,7 +3,7 @@
 #include "client/job.h"
 
 #include "format/hash.h"
-#include "format/record.h"
+#include "format/id_list.h"
 
 namespace tessera::sim {
 namespace {
@@ -154,7 +154,7 @@ Request Workload::draw_request(Key& key, bool reads_only) {
     request.with_values = dice_.one_in(2);
     return request;
   }
-  if (key.to_repeat && dice_.one_in(2)) return *std::exchange(key.to_repeat, std::nullopt);
+  if (key.to_repeat && dice_.one_in(2)) return draw_repeat(key);
   if (plan_.weights[TESSERA_DELETE] > 0 && dice_.one_in(30)) {
     return {.op = TESSERA_MARK,
             .key = key.name,
@@ -178,10 +178,20 @@ Request Workload::draw_request(Key& key, bool reads_only) {
     if (request.condition == TESSERA_IF_VERSION) request.version = key.versions[dice_.one_in(5) ? 1 : 0];
   }
   // A key remembers only so many ids, and the checker takes it to remember all.
-  if (dice_.one_in(plan_.id_odds) && key.ids < cluster_.layout.spec.geometry.max_request_ids) {
+  if (dice_.one_in(plan_.id_odds) &&
+      key.ids < cluster_.layout.spec.geometry.max_request_ids / kEntriesOfAnId) {
     request.id = fmt::format("id{}", ++key.ids);
     if (dice_.one_in(2)) key.to_repeat = request;
   }
+  return request;
+}
+
+// Now and then it is another write with the same id.
+Request Workload::draw_repeat(Key& key) {
+  Request request = *std::exchange(key.to_repeat, std::nullopt);
+  if (!dice_.one_in(4)) return request;
+  if (request.op == TESSERA_INCREMENT) request.delta = static_cast<int32_t>(dice_.next());
+  if (request.op == TESSERA_PUT) request.value = draw_value(key);
   return request;
 }
 
@@ -216,8 +226,8 @@ void Workload::learn(Key& key, const Request& request, const Answer& answer, boo
   }
   const tessera_status status = answer.status;
   if (status != TESSERA_UNKNOWN) key.doubt -= doubt_of(request);
-  const bool definite =
-      status <= TESSERA_CONFLICT || (status == TESSERA_INVALID && request.op == TESSERA_INCREMENT);
+  const bool definite = status <= TESSERA_CONFLICT || status == TESSERA_SPENT ||
+                        (status == TESSERA_INVALID && request.op == TESSERA_INCREMENT);
   if (definite) return;
   if (!request.id.empty()) key.to_repeat = request;
   const bool by_faults = status == TESSERA_UNAVAILABLE || status == TESSERA_UNKNOWN ||

@@ -35,6 +35,7 @@ class Workload {
   void send(size_t client);
   bool hidden_by_a_move(const Request& request, const Answer& answer, Duration start) const;
   Request draw_request(Key& key, bool reads_only);
+  Request draw_repeat(Key& key);
   void draw_expiry(Request& request);
   std::string draw_value(const Key& key);
   void learn(Key& key, const Request& request, const Answer& answer, bool strict);

@@ -273,8 +273,7 @@ class BruteForce {
       if (item.expires_at_ms != shown.expires_at_ms) return false;
     }
     if (recorded.status == TESSERA_UNKNOWN) return true;
-    if (recorded.repeated) return model.status == TESSERA_OK;
-    if (model.repeated) return false;
+    if (recorded.repeated || model.repeated) return recorded.repeated == model.repeated;
     if (recorded.status != model.status) return false;
     const Item& result = recorded.result;
     if (result.value != model.result.value) return false;

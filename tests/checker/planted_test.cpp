@@ -330,8 +330,28 @@ TEST_F(Planted, RepeatOfARequestThatNeverApplied) {
   increment(20, TESSERA_OK, {}, 7).repeated = true;
   ASSERT_EQ(verdict(), "");
   first.status = TESSERA_UNAVAILABLE;
-  get_absent(30);
-  EXPECT_THAT(verdict(), HasSubstr("absent after a write"));
+  EXPECT_THAT(verdict(), HasSubstr("never applied was repeated"));
+}
+
+TEST_F(Planted, RepeatReturnsAnothersSum) {
+  increment(10, TESSERA_OK, item(1, 1), 7);
+  increment(20, TESSERA_OK, item(2, 2), 8);
+  Operation& repeat = increment(30, TESSERA_OK, {.value = Value::integer(0)}, 7);
+  repeat.repeated = true;
+  ASSERT_EQ(verdict(), "");
+  repeat.result.value = Value::integer(2);
+  EXPECT_THAT(verdict(), HasSubstr("returned a sum"));
+}
+
+TEST_F(Planted, AnotherWriteIsTakenForARepeat) {
+  increment(10, TESSERA_OK, item(1, 1), 7);
+  Operation& refund = increment(20, TESSERA_SPENT, {}, 7);
+  EXPECT_THAT(verdict(), HasSubstr("taken for another write"));
+  refund.delta = -1;
+  ASSERT_EQ(verdict(), "");
+  refund.status = TESSERA_OK;
+  refund.repeated = true;
+  EXPECT_THAT(verdict(), HasSubstr("taken for a repeat"));
 }
 
 TEST_F(Planted, RepeatReturnsARivalsVersion) {
@@ -353,11 +373,9 @@ TEST_F(Planted, ClientsWritesAreReordered) {
   EXPECT_THAT(verdict(), HasSubstr("no order"));
 }
 
-TEST_F(Planted, ADeleteRunsAfterItsClientsRepeatedWrite) {
+TEST_F(Planted, ADeleteRunsAfterItsClientsWriteWithAnId) {
   Operation& erase = add(10, TESSERA_DELETE, TESSERA_OK);
-  Operation& stake = increment(10, TESSERA_OK, {}, 7);
-  stake.repeated = true;
-  stake.client = 1;
+  increment(10, TESSERA_OK, {}, 7).client = 1;
   get_absent(20);
   ASSERT_EQ(verdict(), "");
   erase.client = 1;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/write/plan.h"
+#include "format/id_list.h"
 #include "format/loss.h"
 
 namespace tessera {
@@ -87,7 +88,7 @@ class Key {
   PlanInput input{.time = ClusterTime{1000, 3000},
                   .expired_through_ms = 1000,
                   .max_value_bytes = 4000,
-                  .max_request_ids = 2,
+                  .max_request_ids = 4,
                   .key_bytes = 3};
   Planned planned;
 
@@ -115,16 +116,33 @@ TEST(Plan, ALockBesideAnotherIdSpendsNone) {
   key.add(Role::kLock, trade, TESSERA_PUT, "new", 2);
   ASSERT_THAT(key.run(), ElementsAre(TESSERA_OK, TESSERA_OK));
   key.planned.plan.renew_ids(100'000);
-  EXPECT_EQ(key.planned.plan.ids.size(), 1);
+  EXPECT_EQ(key.planned.plan.ids.size(), kEntriesOfAnId);
   ASSERT_EQ(key.run(Role::kCommit, trade, TESSERA_PUT, "new", 2), TESSERA_OK);
   EXPECT_FALSE(key.outcome().repeated);
-  EXPECT_EQ(key.planned.plan.new_ids, 1) << "so a late commit renews it";
+  EXPECT_EQ(key.planned.plan.new_ids, kEntriesOfAnId) << "so a late commit renews it";
   EXPECT_EQ(key.record().value, "new");
 
   key.run(Role::kCollect, trade);
   key.run(Role::kLock, attempt(2), TESSERA_PUT, "again", 2);
   EXPECT_TRUE(key.outcome().repeated);
   EXPECT_TRUE(key.guard().empty());
+}
+
+TEST(Plan, ARestoreIntoLessRoomKeepsTheIdsAndDropsTheirNotes) {
+  Key large;
+  large.input.max_request_ids = 8;
+  for (const uint64_t id : {1, 2, 3, 4}) large.run(TESSERA_PUT, "old", id);
+  Key small;
+  Submission& restore = small.add(TESSERA_PUT, "old");
+  restore.forgets_ids = true;
+  restore.restored_ids = large.record().request_ids;
+  small.run();
+  for (const uint64_t id : {1, 2, 3, 4}) {
+    small.run(TESSERA_PUT, "new", id);
+    EXPECT_TRUE(small.outcome().repeated) << id;
+  }
+  small.add(Role::kLook, attempt(), TESSERA_GET, "", 1).is_first_key = false;
+  EXPECT_THAT(small.run(), ElementsAre(TESSERA_SPENT)) << "nothing shows that it is the same write";
 }
 
 TEST(Plan, AnOldOrDeclinedAttemptCommitsNothing) {

@@ -1,5 +1,6 @@
 // ONCE through several gateways of a real cluster.
 #include "gateway/on_cluster.h"
+#include "gateway/script/cache.h"
 
 namespace tessera::gateway {
 namespace {
@@ -94,6 +95,29 @@ TEST_F(OnceOnCluster, ARunThatChangesNothingEndsNoWatchAndNoLifetime) {
     EXPECT_THAT(watcher("EXEC"), testing::StartsWith("*1")) << key;
   }
   EXPECT_EQ(redis("EXPIRETIME present"), ":4000000000\r\n");
+}
+
+TEST_F(OnceOnCluster, TellsARepeatInAnyOrderFromAnotherWrite) {
+  RawClient redis = connect();
+  const auto exec = [&](const std::string& id, std::initializer_list<const char*> lines) {
+    redis("MULTI");
+    for (const char* line : lines) redis(line);
+    return redis("ONCE " + id + " EXEC");
+  };
+  const auto is_spent = testing::StartsWith("-SPENT");
+  EXPECT_EQ(exec("trade", {"DECRBY ann 60", "INCRBY bo 60"}), "*2\r\n:-60\r\n:60\r\n");
+  EXPECT_EQ(exec("trade", {"GET cy", "incrby bo 60", "DECRBY ann 60"}), kRepeated);
+  EXPECT_THAT(exec("trade", {"DECRBY bo 60", "INCRBY ann 60"}), is_spent);
+  EXPECT_THAT(redis("ONCE trade DECRBY ann 60"), is_spent);
+  EXPECT_EQ(exec("reset", {"SET cy 1", "INCR cy"}), "*2\r\n+OK\r\n:2\r\n");
+  EXPECT_THAT(exec("reset", {"INCR cy", "SET cy 1"}), is_spent);
+  EXPECT_EQ(redis("ONCE pair MSET a 1 b 2"), "+OK\r\n");
+  EXPECT_EQ(redis("ONCE pair MSET b 2 a 1"), kRepeated);
+  EXPECT_THAT(redis("ONCE pair MSET a 2 b 1"), is_spent);
+  const std::string script = "return redis.call('incr', KEYS[1])";
+  EXPECT_EQ(redis.call({"ONCE", "raise", "EVAL", script, "1", "a"}), ":2\r\n");
+  EXPECT_EQ(redis("ONCE raise EVALSHA " + sha1_of(script) + " 1 a"), kRepeated);
+  EXPECT_EQ(redis("MGET ann bo cy a b"), encode({"-60", "60", "2", "2", "2"}));
 }
 
 TEST_F(OnceOnCluster, AKeyWithNoRoomForAnIdRefusesNewOnesAndKnowsTheOld) {

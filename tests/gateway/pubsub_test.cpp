@@ -169,6 +169,27 @@ TEST_F(Channels, AMessageFollowsTheWritesBeforeItAndOnlyIfTheyApply) {
   EXPECT_EQ(subscriber.reply(), message("news", "keyless"));
 }
 
+TEST_F(Channels, AMessageSpendsItsIdThoughNoKeyChanges) {
+  RawClient subscriber = subscriber_of("news");
+  RawClient sender = connect();
+  const std::string script = " EVAL \"return redis.call('PUBLISH', 'news', ARGV[1])\" ";
+  sender("SET a 1");
+  sender("WATCH a");
+  for (const std::string& once : {"ONCE x" + script + "1 a one", "ONCE y" + script + "2 a b two"}) {
+    EXPECT_THAT(sender(once), testing::StartsWith(":"));
+    EXPECT_EQ(sender(once), "+REPEATED\r\n");
+  }
+  sender("MULTI");
+  EXPECT_EQ(sender("EXEC"), "*0\r\n") << "the key has kept its version";
+  EXPECT_EQ(sender("ONCE z SETNX a 2"), integer(0));
+  EXPECT_THAT(sender("ONCE z" + script + "1 a declined"), is_error("DECLINED"));
+  EXPECT_THAT(sender("ONCE z" + script + "0 keyless"), is_error("ERR not applied"));
+  for (const char* line : {"MULTI", "GET a", "PUBLISH news read"}) sender(line);
+  EXPECT_THAT(sender("ONCE w EXEC"), is_error("ERR not applied"));
+  sender("PUBLISH news end");
+  for (const char* text : {"one", "two", "end"}) EXPECT_EQ(subscriber.reply(), message("news", text));
+}
+
 TEST_F(Channels, ContendedScriptsPublishOnceEach) {
   RawClient subscriber = subscriber_of("news");
   const std::string raise =

@@ -236,8 +236,9 @@ struct Data {
     }
     const tessera_action action = call();
     if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.insert(id);
-    if (action == TESSERA_KEEP || action == TESSERA_DECLINE || declined_ids.contains(id))
-      return TESSERA_CONFLICT;
+    const bool keeps = action == TESSERA_KEEP && (items[0].reserved_type & tessera::kSpendsItsId) == 0;
+    if (keeps || action == TESSERA_DECLINE || declined_ids.contains(id)) return TESSERA_CONFLICT;
+    items[0].reserved_type &= ~tessera::kAwaitsItsFate;
     if (pending.touches("full:")) return TESSERA_FULL;
     std::vector<std::string> values;  // One key's new value may point at another's old one.
     values.reserve(items.size());

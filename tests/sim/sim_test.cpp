@@ -27,6 +27,7 @@ std::vector<Story> stories() {
   std::ranges::move(sync_stories(), std::back_inserter(all));
   std::ranges::move(time_stories(), std::back_inserter(all));
   std::ranges::move(request_id_stories(), std::back_inserter(all));
+  std::ranges::move(repeat_stories(), std::back_inserter(all));
   std::ranges::move(transaction_stories(), std::back_inserter(all));
   std::ranges::move(transaction_fault_stories(), std::back_inserter(all));
   std::ranges::move(transaction_turn_stories(), std::back_inserter(all));

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/admin.h"
+#include "format/id_list.h"
 #include "format/vote_only.h"
 #include "remote/attendance.h"
 #include "sim/audit.h"
@@ -20,7 +21,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .shards = cast.shards,
                           .lease_ms = cast.lease_ms,
                           .max_value_bytes = cast.max_value_bytes,
-                          .max_request_ids = 4,
+                          .max_request_ids = 4 * kEntriesOfAnId,
                           .view_bytes = cast.view_bytes,
                           .max_segments = cast.max_segments,
                           .extent_bytes = cast.extent_bytes,

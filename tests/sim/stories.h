@@ -57,6 +57,7 @@ std::vector<Story> wait_stories();
 // Wrong clocks, keys that expire, and requests that are repeated.
 std::vector<Story> time_stories();
 std::vector<Story> request_id_stories();
+std::vector<Story> repeat_stories();
 // Transactions: their protocol, the faults that they meet, and their turns.
 std::vector<Story> transaction_stories();
 std::vector<Story> transaction_fault_stories();

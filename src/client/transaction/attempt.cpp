@@ -51,7 +51,7 @@ bool gives_ticket(const Step& step) {
 }  // namespace
 
 Task<Cause> Transaction::attempt_steps() {
-  // A retry must look for its request id where the first try left it.
+  // The anchor remembers the request id, and users choose it by the order of the steps.
   auto chosen = steps_.begin();
   if (!request_->has_id) {
     chosen = std::ranges::find_if(steps_, gives_ticket);
@@ -218,18 +218,13 @@ std::unique_ptr<Submission> Transaction::write_of_step(size_t index) const {
   write->delta = step.delta;
   write->type = step.type;
   write->update_context = step.update_context;
-  if (!request_->has_id || index != 0) return write;
-  write->has_id = true;
-  write->id = request_->id;
-  // The key may have forgotten the id since the transaction began, however young this write is.
-  write->asked_at = TESSERA_MUTANT(each_write_is_young) ? host_.env.now() : request_->asked_at;
-  write->asked_ms = TESSERA_MUTANT(each_write_is_young) ? 0 : request_->asked_ms;
+  give_id(*write, index);
   return write;
 }
 
 // Sends one write for each of the steps, and again for those that had to wait for another transaction.
 Task<Cause> Transaction::send(Role role, Indexes indexes) {
-  while (!indexes.empty()) {
+  while (!indexes.empty() && !repeated_) {
     WriteBatch writes(host_, deadline_, indexes.size());
     if (writes.began() >= deadline_) co_return kOutrun;
     for (const size_t index : indexes)
@@ -245,7 +240,7 @@ Task<Cause> Transaction::send(Role role, Indexes indexes) {
       if (part.finding.met_leftovers) resolver_.start_sweep(steps_[indexes[i]].key());
       note_request_id(part);
       const bool may_be_applied = cause.status == TESSERA_OK || cause.status == TESSERA_UNKNOWN;
-      if (may_be_applied && !repeated_ && (role == Role::kLock || role == Role::kIntent))
+      if (may_be_applied && !part.repeated && (role == Role::kLock || role == Role::kIntent))
         current_.held.push_back(indexes[i]);
       // An intent that lands late is harmless, but only because its attempt never commits.
       if (cause.status == TESSERA_UNKNOWN && !is_commit(role))
@@ -257,17 +252,12 @@ Task<Cause> Transaction::send(Role role, Indexes indexes) {
         failure = refuse(indexes[i], cause);
       }
     }
+    if (repeated_) break;
     if (failure.status == TESSERA_OK && !waiting.empty()) failure = co_await wait_for(waiting);
     if (failure.status != TESSERA_OK) co_return failure;
     indexes = std::move(waiting);
   }
   co_return Cause{};
-}
-
-void Transaction::note_request_id(const Part& ended) {
-  repeated_ = repeated_ || ended.repeated;
-  declined_ = declined_ || (ended.finding.met_decline && ended.cause.status == TESSERA_CONFLICT);
-  outlasted_id_ = outlasted_id_ || (ended.outlasted_id && ended.cause.status == TESSERA_UNKNOWN);
 }
 
 Cause Transaction::refuse(size_t index, Cause cause) {
@@ -287,7 +277,7 @@ Task<Cause> Transaction::check(Indexes indexes, Waiter waiter) {
     if (const Cause refusal = steps_[indexes[i]].accept(readings[i]); refusal.status != TESSERA_OK)
       co_return refuse(indexes[i], refusal);
   }
-  co_return Cause{};
+  co_return request_->has_id ? co_await look_where_id_shows(indexes, readings) : Cause{};
 }
 
 // The choice of prefixes by which the key's own shard archives it, if it does.
@@ -351,6 +341,7 @@ Task<Cause> Transaction::commit(Role role) {
   deadline_ = request_->deadline;
   Attempt& attempt = current_.attempt;
   attempt.writes = is_a_write();
+  attempt.awaits_fate = request_->awaits_fate;
   attempt.commit_by_ms = commit_by_ms_.value_or(0);
   for (size_t index = 0; index < steps_.size(); ++index) {
     if (steps_[index].reads()) continue;
@@ -383,15 +374,14 @@ Task<Cause> Transaction::end_doubt() {
     fenced = fence.all_succeeded();
     if (!fenced && fence[0].cause.status != TESSERA_UNKNOWN) co_return kUnknownCommit;
     fate = fence[0].finding.fate;
-    repeated_ = fence[0].repeated && fate != Fate::kCommitted;
-    outlasted_id_ = fence[0].outlasted_id && !repeated_ && fate != Fate::kCommitted;
+    outlasted_id_ = fence[0].outlasted_id && fate != Fate::kCommitted;
   }
   if (fate == Fate::kGone &&
       ((co_await resolver_.judge_absence(attempt.terms, deadline_, fate)).status != TESSERA_OK ||
        fate == Fate::kLost))
     co_return kUnknownCommit;
   current_.committed = fate == Fate::kCommitted;
-  if (fate == Fate::kCommitted || repeated_) co_return Cause{};
+  if (fate == Fate::kCommitted) co_return Cause{};
   if (fate != Fate::kGone || request_->has_id || TESSERA_MUTANT(missing_is_abort)) co_return kInterrupted;
   // The decision may have been collected, but not while one of the keys that it lists had its intent.
   WriteBatch undoing(host_, deadline_, steps_.size());

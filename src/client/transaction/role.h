@@ -68,6 +68,7 @@ struct Attempt {
   // The last loss that the cluster had accepted, by its anchor's view, before it wrote any intent.
   uint64_t cluster_losses = 0;
   bool writes = false;        // Otherwise its commit spends no request id.
+  bool awaits_fate = false;   // See kAwaitsItsFate.
   bool only_deletes = false;  // Then a full cluster takes it.
   bool is_brief = false;      // See brief.h.
   const Precedence* precedence = nullptr;
@@ -86,7 +87,8 @@ struct StepOutcome {
 // What a plan tells a write that has a role.
 struct Finding {
   std::optional<StepOutcome> step;  // Empty if the plan did not get so far, or found it done already.
-  // What a fence found, without regard to losses. A look sets kChecking if any intent there is so.
+  // What a fence found, without regard to losses. A look sets kChecking if it must be made again, once the
+  // key's intent has gone.
   Fate fate = Fate::kGone;
   bool met_own_intent = false;  // Of a finish or an undo.
   bool met_decline = false;     // Of the step's request id.

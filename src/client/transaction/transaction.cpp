@@ -172,26 +172,6 @@ Task<Cause> Transaction::settle_abandoned_records() {
   co_return Cause{};
 }
 
-// A refusal may be the work of an earlier try with the same id. That id was stored before the refusal.
-Task<Cause> Transaction::look_for_id(Cause cause) {
-  if (cause.status >= TESSERA_UNAVAILABLE || TESSERA_MUTANT(refusal_hides_id)) co_return cause;
-  const Role role =
-      verdict_ == TESSERA_DECLINE || is_final_limit(*request_, cause) ? Role::kDecline : Role::kLook;
-  for (bool has_waited = TESSERA_MUTANT(look_past_check);; has_waited = true) {
-    WriteBatch look(host_, deadline_);
-    look.add(write_of_step(0), role, current_.attempt);
-    co_await look.join();
-    repeated_ = look[0].repeated;
-    if (look[0].cause.status > TESSERA_CONFLICT) co_return look[0].cause;
-    if (has_waited || look[0].finding.fate != Fate::kChecking) co_return cause;
-    // That may be a try which has taken effect, and has yet to store the id. A get waits for it.
-    const std::array first{steps_.front().key()};
-    Readings readings;
-    co_await resolver_.read_all(first, {deadline_}, readings);
-    if (readings.front().cause.status != TESSERA_OK) co_return readings.front().cause;
-  }
-}
-
 Task<Cause> Transaction::attempt() {
   verdict_ = TESSERA_WRITE;
   commit_by_ms_.reset();
@@ -228,7 +208,7 @@ Task<Cause> Transaction::read_keys(Readings& readings) {
   hoard_.begin_round();
   co_await resolver_.read_all(keys, {deadline_}, readings, &hoard_);
   obstacle_.reset();
-  repeated_ = request_->has_id && has_request_id(readings.front());
+  repeated_ = request_->has_id && is_repeat(readings);
   for (size_t index = 0; index < steps_.size() && !repeated_; ++index) {
     if (const Cause refusal = steps_[index].accept(readings[index]); refusal.status != TESSERA_OK)
       co_return refuse(index, refusal);
@@ -319,6 +299,7 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
   Pages& pages = host_.engine.pages();
   pages.cache().begin_run(nullptr, &copies_);
   verdict_ = function_(request_->update_context, pointers.data(), pointers.size());
+  request_->awaits_fate = request_->is_own && (items.front().reserved_type & kAwaitsItsFate) != 0;
   longest_run_ = std::max(longest_run_, host_.env.now() - called);
   Cause lack = pages.judge_copies(copies_);
   if (!copies_.empty()) {
@@ -363,18 +344,6 @@ Cause Transaction::call_function(ClusterTime time, bool locked) {
   return {};
 }
 
-// This only spares a repeat its work. The commit, or look_for_id(), has the last word.
-bool Transaction::has_request_id(const Reading& first) const {
-  for (size_t at = 0; at < first.request_ids.size(); at += sizeof(RequestId)) {
-    const auto id = load<RequestId>(first.request_ids.data() + at);
-    if (!same_id(id, request_->id)) continue;
-    const Time now = host_.env.now();
-    const std::optional<ClusterTime> time = host_.cluster.time().at(now, now);
-    return time && int64_t{id.forget_at_s} * 1000 > time->latest_ms;
-  }
-  return false;
-}
-
 void Transaction::report(Cause cause) {
   Submission& request = *request_;
   request.end(cause);
@@ -382,7 +351,8 @@ void Transaction::report(Cause cause) {
   request.result.repeated = repeated_ ? 1 : 0;
   if (obstacle_) request.hash = steps_[*obstacle_].hash();
   const bool applied = cause.status == TESSERA_OK;
-  const bool names_step = obstacle_ && verdict_ == TESSERA_WRITE && cause.status != TESSERA_UNKNOWN;
+  const bool names_step = obstacle_ && verdict_ == TESSERA_WRITE && cause.status != TESSERA_UNKNOWN &&
+                          cause.status != TESSERA_SPENT;
   if (!repeated_ && (applied || names_step)) {
     request.page = std::make_unique<ScanPage>();
     ScanPage& page = *request.page;

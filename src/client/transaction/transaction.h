@@ -58,7 +58,6 @@ class Transaction : public Pooled {
   Task<bool> clear_the_way(Cause& cause);
   Task<Cause> run_reading_commands();
   Task<Cause> settle_abandoned_records();
-  Task<Cause> look_for_id(Cause cause);
   Task<Cause> attempt();
   Task<Cause> attempt_snapshot();
   Task<Cause> attempt_function(bool needs_time);
@@ -66,11 +65,18 @@ class Transaction : public Pooled {
   Cause lose_race();
   Task<Cause> read_keys(Readings& readings);
   Task<Cause> confirm(Readings& readings, bool& unchanged);
-  bool has_request_id(const Reading& first) const;
   Cause call_function(ClusterTime time, bool locked);
   void reset_steps();
   bool only_reads() const { return std::ranges::all_of(steps_, &Step::reads); }
   void report(Cause cause);
+
+  // request_id.cpp: whether its id has been used.
+  void give_id(Submission& write, size_t index) const;
+  void note_request_id(const Part& ended);
+  bool is_repeat(const Readings& readings) const;
+  Task<Cause> look_where_id_shows(const Indexes& indexes, const Readings& readings);
+  Task<Cause> look_for_id(Cause cause);
+  Task<Cause> look_at(Indexes indexes, Role role);
 
   // turns.cpp: when to try.
   Task<bool> stand_back();
@@ -112,7 +118,6 @@ class Transaction : public Pooled {
   std::unique_ptr<Submission> write_of_key(size_t index) const;
   std::unique_ptr<Submission> write_of_step(size_t index) const;
   Task<Cause> send(Role role, Indexes indexes);
-  void note_request_id(const Part& ended);
   Task<Cause> check(Indexes indexes, Waiter waiter);
   const Archiving* kept_by(const Step& step) const;
   std::optional<size_t> find_step_beyond_refill() const;

@@ -3,6 +3,7 @@
 #include "client/engine/engine.h"
 #include "client/routing/home_round.h"
 #include "client/write/write.h"
+#include "format/id_list.h"
 
 namespace tessera {
 namespace {
@@ -158,6 +159,14 @@ void Write::compare_with_newest() {
   if (std::ranges::count(logged_->attempts, std::pair(newest.version, newest.epoch)) != 0) {
     TESSERA_PROBE("doubt ended: applied");
     return applied(version_of(shard().geometry(), seen_));
+  }
+  if (plan_.witness && has_id(newest.request_ids, *plan_.witness) && !TESSERA_MUTANT(witness_is_ignored)) {
+    TESSERA_PROBE("doubt ended by its witness");
+    // It is not known which of several numbers has won.
+    const bool is_known = std::ranges::all_of(
+        logged_->attempts, [this](const auto& each) { return each.first == logged_->number; });
+    return applied(is_known ? version_of(shard().geometry(), {seen_.index, Slot::unused(logged_->number)})
+                            : tessera_version{});
   }
   // Only the writer of a version holds the number after it, so that record was this write's. But a
   // keeper's deed gives that number out again, if a replay or a rehash has freed it.

@@ -16,6 +16,7 @@ KeyWrites::KeyWrites(KeyWrites&& other) noexcept
       bucket_starts_(other.bucket_starts_),
       fate_was_hidden_(other.fate_was_hidden_),
       left_a_doubt_(other.left_a_doubt_),
+      mark_(other.mark_),
       seen_(other.seen_),
       entry_(std::move(other.entry_)),
       number_(std::move(other.number_)),
@@ -123,11 +124,12 @@ Time KeyWrites::end_late_requests(const Party& at, Time now) {
   for (List<Submission>* requests : {&requests_, &queued_}) {
     for (auto place = requests->begin(); place != requests->end();) {
       Submission& request = *place++;
-      if (request.deadline > now) {
-        next = std::min(next, request.deadline);
+      const bool in_doubt = requests == &requests_ && may_be_applied();
+      const Time deadline = request.deadline + (in_doubt && request.awaits_fate ? kWaitForFate : 0s);
+      if (deadline > now) {
+        next = std::min(next, deadline);
         continue;
       }
-      const bool in_doubt = requests == &requests_ && may_be_applied();
       left_a_doubt_ = left_a_doubt_ || in_doubt;
       at.engine.finish(request, at.job.delay, in_doubt);
     }

@@ -91,6 +91,7 @@ class KeyWrites {
   std::array<SlotIndex, kKeyBuckets> bucket_starts_;  // On the route of its latest look for the slot.
   bool fate_was_hidden_ = false;  // That of an earlier record, after which planning afresh was safe.
   bool left_a_doubt_ = false;     // A request has reached its deadline, and ended as unknown.
+  uint32_t mark_ = 0;             // See Signature.
   SlotAt seen_;                   // The slot that the write is working on, as the home last showed it.
   Commit::Entry entry_;
   Number number_;  // Set from when a claim is sent until it is released or its commit has ended.

@@ -14,28 +14,10 @@
 namespace tessera {
 namespace {
 
-constexpr Cause kTooManyIds{TESSERA_BUSY, "the key already remembers as many request ids as it can"};
-constexpr Cause kKept{TESSERA_CONFLICT, "the update function changed nothing"};
-
-// What a key remembers in place of the id of a request that was declined.
-RequestId declined(RequestId id) {
-  id.low = ~id.low;
-  return id;
-}
-
 Buffer copy_of(Bytes bytes) {
   Buffer buffer(bytes.size());
   append(buffer.data(), bytes);
   return buffer;
-}
-
-// Only what an increment would write: no sign or zeros in front, and no spaces.
-std::optional<int64_t> parse_counter(Bytes text) {
-  int64_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size() || std::to_string(number) != text)
-    return std::nullopt;
-  return number;
 }
 
 // Whether it may be a command on a collection, as the library or the gateway runs one by itself.
@@ -49,6 +31,15 @@ tessera_op op_of(const Submission& request) {
 }
 
 }  // namespace
+
+// Only what an increment would write: no sign or zeros in front, and no spaces.
+std::optional<int64_t> parse_counter(Bytes text) {
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size() || std::to_string(number) != text)
+    return std::nullopt;
+  return number;
+}
 
 Planner::Planner(const PlanInput& input, Planned& planned)
     : given_(input),
@@ -151,13 +142,11 @@ Cause Planner::await_sound_pages(const Submission& request, const State& next) c
 
 inline void Planner::apply_plain(const Submission& request) {
   const bool marks = request.op == TESSERA_MARK;
-  const RequestId* earlier = request.has_id ? remembered(request.id) : nullptr;
-  // The version of a later value would let a writer that has been replaced write again.
-  const bool replaced = earlier != nullptr && !earlier->wrote_value && !TESSERA_MUTANT(repeat_any_version);
-  const Cause cause = marks ? mark(request) : earlier != nullptr ? repeat(request) : attempt(request);
+  const std::optional<Cause> earlier = request.has_id ? answer_by_id(request) : std::nullopt;
+  const Cause cause = marks ? mark(request) : earlier ? *earlier : attempt(request);
   // A plain put does not read the record, which may be a mark, so its refusal names no version.
   if ((state_.present || marks) && cause.status != TESSERA_FULL && cause.status != TESSERA_UNKNOWN &&
-      !replaced)
+      !earlier)
     outcome().version = version_;
   outcome().expires_at_ms = request.op == TESSERA_LEASE ? lapse_of(state_.contents()) : state_.expires_at_ms;
   if (cause.status != TESSERA_OK) outcome().counter = 0;
@@ -175,6 +164,8 @@ Cause Planner::attempt(const Submission& request) {
     const Cause declining = decline(request);
     return declining.status == kKept.status ? verdict : declining;
   }
+  if (next.spends_id && request.has_id)
+    return was_declined(request) ? kDeclined : add_only_id(request, request.id);
   if (verdict.status != TESSERA_OK) return verdict;
   // With an id it is stored even so, or a late attempt could do what its caller was told had not been done.
   if (request.op == TESSERA_COLLECTION_CHANGE && next.value.data() == state_.value.data() &&
@@ -212,15 +203,6 @@ void Planner::take_last_place() {
   last_writer_ = outcomes_.size() - 1;
 }
 
-// The answer stands only once the key remembers it, or a late attempt could still overturn it.
-Cause Planner::decline(const Submission& request) {
-  if (given_.memory_full) return kFull;
-  if (const Cause refusal = find_room_for_note(); refusal.status != TESSERA_OK) return refusal;
-  add_id(declined(request.id), false);
-  changed_ = true;
-  return kKept;
-}
-
 void Planner::finish() {
   if (!changed_) return;
   if (!parking_.empty()) prepare_head(false);
@@ -252,72 +234,8 @@ void Planner::finish() {
 void Planner::note_open_load() {
   const RequestId entry = deleted_during(given_.open_load, given_.now_ms);
   if (given_.current != nullptr && has_lived_during(given_.open_load, given_.current->record) &&
-      remembered(entry) == nullptr && plan_.ids.size() < given_.max_request_ids)
+      !has_id(ids(), entry) && plan_.ids.size() < given_.max_request_ids)
     plan_.ids.insert(plan_.ids.begin(), entry);
-}
-
-// Returns the key's memory of that id, or null.
-const RequestId* Planner::remembered(RequestId id) const {
-  const auto found =
-      std::ranges::find_if(plan_.ids, [&](const RequestId& each) { return same_id(each, id); });
-  return found != plan_.ids.end() ? &*found : nullptr;
-}
-
-bool Planner::was_declined(const Submission& request) const {
-  return request.has_id && remembered(declined(request.id)) != nullptr;
-}
-
-Cause Planner::find_room_for_id(const Submission& request) const {
-  if (!request.has_id || plan_.ids.size() < given_.max_request_ids) return {};
-  return kTooManyIds;
-}
-
-// For a decline or a token, which the key keeps among its request ids.
-Cause Planner::find_room_for_note() const {
-  const bool fits =
-      plan_.ids.size() < given_.max_request_ids &&
-      (!guard_.pending() || find_room(state_.value.size(), plan_.ids.size() + 1).status == TESSERA_OK);
-  return fits ? Cause{} : kTooManyIds;
-}
-
-void Planner::restore_ids(const Submission& request) {
-  // A key that was absent then, and is left so, has had nothing rolled back. It keeps its later ids.
-  const bool adds =
-      request.op == TESSERA_DELETE && request.condition == TESSERA_IF_ABSENT && !request.restored_ids.empty();
-  // A lease's token has been given out, so it is not rolled back.
-  const auto found = std::ranges::find_if(plan_.ids, token_in);
-  const std::optional<RequestId> token = found != plan_.ids.end() ? std::optional(*found) : std::nullopt;
-  if (!adds) plan_.ids.clear();
-  plan_.new_ids = 0;
-  for (size_t end = request.restored_ids.size(); end > 0; end -= sizeof(RequestId)) {
-    const auto id = load<RequestId>(&request.restored_ids[end - sizeof(RequestId)]);
-    if (token && token_in(id) != 0) continue;
-    if (adds && (remembered(id) != nullptr || plan_.ids.size() >= given_.max_request_ids)) continue;
-    if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.insert(plan_.ids.begin(), id);
-  }
-  if (token && !adds && plan_.ids.size() < given_.max_request_ids)
-    plan_.ids.insert(plan_.ids.begin(), *token);
-}
-
-void Planner::remember_id(const Submission& request) {
-  if (request.forgets_ids) {
-    restore_ids(request);
-  } else if (request.has_id) {
-    add_id(request.id, true);
-  }
-}
-
-void Planner::add_id(RequestId id, bool wrote_value) {
-  note_later_write(plan_.ids);
-  plan_.ids.push_back({id.low, id.high, wrote_value, id_end_s(time_.latest_ms)});
-  ++plan_.new_ids;
-}
-
-Cause Planner::repeat(const Submission& request) {
-  outcome().repeated = true;
-  if (request.op == TESSERA_INCREMENT && state_.present && state_.type == TESSERA_STRING)
-    outcome().counter = parse_counter(state_.value).value_or(0);
-  return {};
 }
 
 // A mark that stands is left alone, so that those who mark one key do not end each other's marks.
@@ -415,11 +333,14 @@ Cause Planner::change(const Submission& request, State& next) {
       if (has_head) given_.pages->cache().begin_run(&parking_);
       const tessera_action action = request.update(request.update_context, &item);
       if (const Cause lack = has_head ? judge_run(request) : Cause{}; lack.status != TESSERA_OK) return lack;
+      const uint32_t wishes = request.is_own ? item.reserved_type : 0;
+      outcome().awaits_fate = (wishes & kAwaitsItsFate) != 0;
       if (action == TESSERA_REMOVE) {
         next.present = false;
         return state_.present ? Cause{} : kAbsent;
       }
       next.declined = action == TESSERA_DECLINE;
+      next.spends_id = action == TESSERA_KEEP && (wishes & kSpendsItsId) != 0;
       if (action != TESSERA_WRITE) return kKept;
       if (const Cause misuse = check_item(item, given_.max_value_bytes); misuse.status != TESSERA_OK)
         return misuse;
@@ -450,7 +371,7 @@ Cause Planner::change_lease(const Submission& request, State& next) {
   if (lease.token_is_new) {
     if (knows_last) {
       plan_.ids.erase(last);
-    } else if (const Cause refusal = find_room_for_note(); refusal.status != TESSERA_OK) {
+    } else if (const Cause refusal = find_room_for_entries(1); refusal.status != TESSERA_OK) {
       return refusal;
     }
     // The last place belongs to the id of the last write.
@@ -487,13 +408,6 @@ Cause check_item(const tessera_item& item, uint64_t max_value_bytes) {
   if (item.value.size != 0 && item.value.data == nullptr)
     return {TESSERA_INVALID, "the new value has a size but no data"};
   return {};
-}
-
-void Plan::renew_ids(int64_t from_ms) {
-  for (RequestId& id : std::span(ids).last(new_ids)) {
-    id.forget_at_s = std::max<uint32_t>(id.forget_at_s, id_end_s(from_ms));
-    if (ghost) expires_at_ms = std::max(expires_at_ms, int64_t{id.forget_at_s} * 1000);
-  }
 }
 
 int64_t expiry_of(const Submission& request, int64_t now_ms) {

@@ -58,8 +58,7 @@ Cause Planner::apply_role(const Submission& request) {
       finding().met_own_intent = resolve(terms.id, role == Role::kFinish);
       break;
     case Role::kFence:
-      finding().fate = fence(terms);
-      has_spent_id(request);
+      finding().fate = has_own_note(request) ? Fate::kCommitted : fence(terms);
       break;
     case Role::kCollect:
       if (std::erase_if(guard_.decisions, [&](const Decision& made) { return made.id == terms.id; }) > 0)
@@ -70,17 +69,24 @@ Cause Planner::apply_role(const Submission& request) {
       break;
     case Role::kDecline:
     case Role::kLook:
-      if (has_spent_id(request)) break;
-      if (request.outlasted_id) return kOutlastedId;
-      if (guard_.intent && guard_.intent->hides) finding().fate = Fate::kChecking;
-      if (role == Role::kDecline && !was_declined(request)) return decline(request);
+      return look_for_id(request);
   }
   return {};
 }
 
-bool Planner::has_spent_id(const Submission& request) {
-  outcome().repeated = request.has_id && remembered(request.id) != nullptr;
-  return outcome().repeated;
+Cause Planner::look_for_id(const Submission& request) {
+  if (const std::optional<Cause> earlier = answer_by_id(request)) return *earlier;
+  if (request.outlasted_id) return kOutlastedId;
+  const bool declines = request.part->role == Role::kDecline;
+  finding().met_decline = was_declined(request);
+  // An attempt that hides its keys may have taken effect, and have yet to store the id in its anchor. One
+  // with another anchor no longer sees a decline here.
+  const bool is_unsettled = guard_.intent && (guard_.intent->anchor == request.key()
+                                                  ? guard_.intent->hides
+                                                  : (declines || finding().met_decline) &&
+                                                        !TESSERA_MUTANT(decline_passes_an_intent));
+  if (is_unsettled) finding().fate = Fate::kChecking;
+  return declines && !finding().met_decline ? decline(request) : Cause{};
 }
 
 // For a step whose request id, if it has one, has not been spent.
@@ -128,7 +134,7 @@ Cause Planner::find_room(uint64_t value_bytes, uint64_t id_count) const {
 Cause Planner::place_intent(const Submission& request) {
   const Role role = request.part->role;
   const Attempt& attempt = *request.part->attempt;
-  if (has_spent_id(request)) return {};
+  if (const std::optional<Cause> earlier = answer_by_id(request)) return *earlier;
   if (const Cause refusal = admit_step(request); refusal.status != TESSERA_OK) return refusal;
   if (role == Role::kRewrite) {
     // Once a lock has been taken away, the key may have changed.
@@ -159,11 +165,9 @@ Cause Planner::place_intent(const Submission& request) {
   return {};
 }
 
-Cause Planner::commit(const Submission& request) {
+// Whether the attempt may still commit, and may do so now.
+Cause Planner::admit_commit(const Submission& request) const {
   const Attempt& attempt = *request.part->attempt;
-  const TransactionId id = attempt.terms.id;
-  if (guard_.has_decision_of(id) || has_spent_id(request)) return {};
-  if (const Cause refusal = admit_step(request); refusal.status != TESSERA_OK) return refusal;
   if (request.part->role == Role::kCommit &&
       fate_of(attempt.terms, guard_, word_of(version_), 0) == Fate::kGone && !TESSERA_MUTANT(blind_commit)) {
     const Cause refusal = guard_.intent ? Cause{} : check_condition(request);
@@ -179,11 +183,21 @@ Cause Planner::commit(const Submission& request) {
   if (by_ms != 0 && (!given_.time || std::max(time_.latest_ms, given_.expired_through_ms) > by_ms) &&
       !TESSERA_MUTANT(commit_after_its_time))
     return kSlowCommit;
-  if ((guard_.intent && guard_.intent->id != id) || value_is_final_) return kMet;
+  if ((guard_.intent && guard_.intent->id != attempt.terms.id) || value_is_final_) return kMet;
   // Another key may have been found expired by a clock that is ahead. See transaction/expiries.cpp.
   if (request.part->role == Role::kCommit && !guard_.intent &&
       ends_by(rivals_time_ms(time_, given_.horizon_ms)))
     return kEnded;
+  return {};
+}
+
+Cause Planner::commit(const Submission& request) {
+  const Attempt& attempt = *request.part->attempt;
+  const TransactionId id = attempt.terms.id;
+  if (guard_.has_decision_of(id)) return {};
+  if (const std::optional<Cause> earlier = answer_by_id(request)) return *earlier;
+  if (const Cause refusal = admit_step(request); refusal.status != TESSERA_OK) return refusal;
+  if (const Cause refusal = admit_commit(request); refusal.status != TESSERA_OK) return refusal;
 
   std::optional<State> next;
   if (const Cause refusal = evaluate_step(request, false, next); refusal.status != TESSERA_OK) return refusal;
@@ -195,7 +209,8 @@ Cause Planner::commit(const Submission& request) {
   const std::optional<Intent> lock = std::exchange(guard_.intent, std::nullopt);
   if (decides) guard_.decisions.push_back({id, attempt.decided_ms, attempt.decided_keys});
   if (guard_.pending() &&
-      find_room((next ? *next : state_).stored_bytes(), plan_.ids.size() + 1).status != TESSERA_OK) {
+      find_room((next ? *next : state_).stored_bytes(), plan_.ids.size() + (spends_id ? kEntriesOfAnId : 1))
+              .status != TESSERA_OK) {
     if (decides) guard_.decisions.pop_back();
     guard_.intent = lock;
     return guard_.decisions.empty() ? kTooLarge : Cause{kCrowded};
@@ -206,7 +221,9 @@ Cause Planner::commit(const Submission& request) {
       std::abs(attempt.decided_ms - guard_.decisions.front().made_ms) >= kAbandonedAfterMs;
   changed_ = changed_ || lock || spends_id || decides;
   if (next || is_due()) write_for(id, std::move(next).value_or(State{}));
-  if (spends_id) add_id(request.id, false);
+  if (spends_id) add_id(request, request.id, false);
+  outcome().awaits_fate = attempt.awaits_fate && attempt.writes;
+  add_trace(request);
   take_last_place();
   outcome().repeatable = spends_id;
   return {};

@@ -1,11 +1,14 @@
 // A key's state, as the requests so far have left it. Only make_plan uses this. plan.cpp defines what users'
-// writes do to it, and plan_roles.cpp what a transaction's do.
+// writes do to it, plan_roles.cpp what a transaction's do, and plan_ids.cpp what becomes of its request ids.
 #pragma once
 
+#include "client/repeats.h"
 #include "client/write/plan.h"
 #include "collection/parking.h"
 
 namespace tessera {
+
+std::optional<int64_t> parse_counter(Bytes text);
 
 class Planner {
  public:
@@ -20,7 +23,7 @@ class Planner {
 
  private:
   static constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
-  static constexpr Cause kDeclined{TESSERA_CONFLICT, "an earlier attempt with this request id was declined"};
+  static constexpr Cause kKept{TESSERA_CONFLICT, "the update function changed nothing"};
 
   struct State {
     bool present = false;
@@ -28,7 +31,8 @@ class Planner {
     Bytes value;
     Buffer owner;  // Of the value.
     uint8_t type = TESSERA_STRING;
-    bool declined = false;  // By the update function that was to work it out.
+    bool declined = false;   // By the update function that was to work it out.
+    bool spends_id = false;  // See kSpendsItsId.
 
     KeyContents contents() const { return {present, expires_at_ms, value, type}; }
     uint64_t stored_bytes() const { return value.size() + (type == TESSERA_STRING ? 0 : kTypesBytes); }
@@ -40,11 +44,7 @@ class Planner {
 
   // plan.cpp
   void apply_plain(const Submission& request);
-  const RequestId* remembered(RequestId id) const;
-  bool was_declined(const Submission& request) const;
-  Cause repeat(const Submission& request);
   Cause attempt(const Submission& request);
-  Cause decline(const Submission& request);
   Cause mark(const Submission& request);
   Cause check_condition(const Submission& request) const {
     return tessera::check_condition(request, state_.present, version_);
@@ -59,22 +59,33 @@ class Planner {
   void rehearse(const Submission& request);
   Cause change_collection(const Submission& request, State& next);
   Cause change_lease(const Submission& request, State& next);
-  Cause find_room_for_note() const;
-  Cause find_room_for_id(const Submission& request) const;
   Cause keep_from_refill(const Submission& request);
-  void remember_id(const Submission& request);
-  void restore_ids(const Submission& request);
-  void add_id(RequestId id, bool wrote_value);
   void replace(State next);
   void take_last_place();
+
+  // plan_ids.cpp
+  Bytes ids() const { return bytes_in(plan_.ids); }
+  std::optional<Cause> answer_by_id(const Submission& request);
+  bool was_declined(const Submission& request) const;
+  uint32_t mark_of(const Submission& request) const;
+  bool has_own_note(const Submission& request) const;
+  Cause find_room_for_id(const Submission& request) const;
+  Cause find_room_for_entries(uint32_t count) const;
+  void add_id(const Submission& request, RequestId id, bool wrote_value);
+  Cause add_only_id(const Submission& request, RequestId id);
+  Cause decline(const Submission& request);
+  void add_trace(const Submission& request);
+  void remember_id(const Submission& request);
+  void restore_ids(const Submission& request);
 
   // plan_roles.cpp
   Cause pass_intent(const Submission& request);
   Cause apply_role(const Submission& request);
-  bool has_spent_id(const Submission& request);
+  Cause look_for_id(const Submission& request);
   Cause admit_step(const Submission& request);
   Cause evaluate_step(const Submission& request, bool only_reads, std::optional<State>& next);
   Cause place_intent(const Submission& request);
+  Cause admit_commit(const Submission& request) const;
   Cause commit(const Submission& request);
   bool resolve(TransactionId id, bool committed);
   Fate fence(const Intent& terms);

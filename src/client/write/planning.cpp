@@ -28,6 +28,7 @@ void foresee(Submission& request, const Outcome& outcome) {
   request.end(outcome.cause);
   request.wrote_last = outcome.wrote_last;
   request.repeatable = outcome.repeatable;
+  request.awaits_fate = outcome.awaits_fate;
 }
 
 // A plan that finds a step done already leaves what the plan which did it said.
@@ -92,6 +93,12 @@ void KeyWrites::plan(const Party& at, const Fetched* current, SlotAt seen, const
   // A later view may archive the key.
   if (serves_a_transaction())
     input.is_archived = at.shard->view_is_behind() || at.shard->view().spec.archiving.keeps(key_);
+  // A replay may find any of the records that have been logged, so they share a mark.
+  if (!logged_) mark_ = 0;
+  input.sign = [this, &at] {
+    if (mark_ == 0) mark_ = static_cast<uint32_t>(at.cluster.env().random());
+    return Signature{at.engine.trace_name(), mark_};
+  };
   input.pages = &at.engine.pages();
   if (!is_hidden(key_)) {
     const ClientSettings& settings = at.cluster.settings();

@@ -22,8 +22,8 @@ Task<> execute(Multi multi, Session& session) {
   co_await Solo::run(batch, session);
   session.scripts.end_exec(failed(batch.status()) || batch.repeated());
   batch.retire(session.output);
-  // One that is past a limit would fail again, and with it any that came to inherit its watch.
-  if (failed(batch.status()) && batch.status() != TESSERA_INVALID)
+  // One that is past a limit or spent would fail again, and with it any that came to inherit its watch.
+  if (failed(batch.status()) && batch.status() != TESSERA_INVALID && batch.status() != TESSERA_SPENT)
     session.multi.keep_watch_of(std::move(multi));
 }
 

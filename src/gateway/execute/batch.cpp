@@ -3,6 +3,7 @@
 #include "format/own_pages.h"
 #include "gateway/blocking/commands.h"
 #include "gateway/command/collections.h"
+#include "gateway/command/digest.h"
 #include "gateway/session.h"
 
 namespace tessera::gateway {
@@ -12,6 +13,8 @@ constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
 constexpr const char* kPopAfterClose =
     "ERR not applied: a blocking pop takes nothing once its client has closed its side of the connection";
+constexpr const char* kNoKeyForId =
+    "ERR not applied: to publish with ONCE, the commands need a key that they may write, which holds the id";
 
 // The library counts none of what a function writes. It copies that into steps and intents, and reads and
 // writes those again to tidy up, which goes on beside the connection's next transaction.
@@ -134,6 +137,7 @@ tessera_request Batch::request() {
     request = Request::update(key(), &Batch::update, this);
   }
   request.request_id = c_bytes(request_id_);
+  if (!request_id_.empty()) request.cursor = digest_of(footprint_);
   return allow_hidden(request);
 }
 
@@ -164,7 +168,9 @@ bool Batch::make_blind(std::span<tessera_request> steps) const {
 
 tessera_action Batch::update(void* self, tessera_item* item) {
   const tessera_action action = transact(self, &item, 1);
-  return action == TESSERA_WRITE ? static_cast<tessera_action>(item->action) : action;
+  if (action != TESSERA_WRITE) return action;
+  if (item->action == TESSERA_KEEP) item->reserved_type |= kSpendsItsId;
+  return static_cast<tessera_action>(item->action);
 }
 
 tessera_action Batch::transact(void* self, tessera_item* const* items, size_t count) {
@@ -199,6 +205,7 @@ tessera_action Batch::run(Cells::Items items) {
   try {
     run_commands(items);
     if (way_ == Way::kFunction) store(items);
+    if (publishes_once() && (!writes() || key_count() == 0)) throw Overrun(kNoKeyForId);
     if (pops_for_nobody()) throw Overrun(kPopAfterClose);
   } catch (const Shortage& shortage) {
     return give_up(TESSERA_UNAVAILABLE, shortage);
@@ -207,7 +214,9 @@ tessera_action Batch::run(Cells::Items items) {
   } catch (const Overrun& overrun) {
     return give_up(TESSERA_INVALID, overrun);
   }
-  return changed_key_ ? TESSERA_WRITE : unchanged;
+  if (!has_effect()) return unchanged;
+  if (awaits_its_fate()) items.front()->reserved_type |= kAwaitsItsFate;
+  return TESSERA_WRITE;
 }
 
 bool Batch::has_lost_watch(Cells::Items items) const {
@@ -219,11 +228,23 @@ bool Batch::has_lost_watch(Cells::Items items) const {
   return false;
 }
 
+bool Batch::is_blocking_pop() const {
+  return form_ == Form::kWhole && blocks(*footprint_.parts()[0].call.command);
+}
+
+// After UNKNOWN nobody could send its messages, or hand over what it has taken. A repeat has no reply.
+bool Batch::awaits_its_fate() const {
+  const auto may_take = [](const Footprint::Part& part) {
+    return part.call.command->has(Command::kClaims) || part.call.command->is_script();
+  };
+  return !posts_.empty() || is_blocking_pop() ||
+         (!request_id_.empty() && std::ranges::any_of(footprint_.parts(), may_take));
+}
+
 // A try can wait out a failover, and a client that has gone looks like one that has only ended its sending.
 // The socket is asked after the keys were read, so what is taken was there before the close.
 bool Batch::pops_for_nobody() const {
-  return changed_key_ && form_ == Form::kWhole && blocks(*footprint_.parts()[0].call.command) &&
-         session_->guard.client_has_closed();
+  return changed_key_ && is_blocking_pop() && session_->guard.client_has_closed();
 }
 
 void Batch::run_commands(Cells::Items items) {
@@ -312,17 +333,18 @@ bool Batch::may_go_key_by_key() const {
 void Batch::finish(const tessera_result& result, size_t room) {
   room_ = room;
   lacked_pages_ = false;
+  // A spent id may stand for the caller's own order, which a WAITAOF must then cover.
   const bool stands =
-      !failed(result.status) && (result.status == TESSERA_OK || (gave_up_ == TESSERA_OK && !is_aborted_));
+      result.status == TESSERA_SPENT ||
+      (!failed(result.status) && (result.status == TESSERA_OK || (gave_up_ == TESSERA_OK && !is_aborted_)));
   session_->ledger.finish(footprint_, {.status = result.status,
                                        .loss_mark = stands ? result.cursor : 0,
                                        .changed_key = key_count() > 1 ? changed_key_ : std::nullopt});
   status_ = result.status == TESSERA_UNKNOWN && !writes() ? TESSERA_UNAVAILABLE : result.status;
   // A transaction names a step unless it was its function that refused. The last run may then be an old one.
-  const bool declined = status_ == TESSERA_CONFLICT && (changed_key_ || result.entry_count != 0);
+  const bool declined = status_ == TESSERA_CONFLICT && (has_effect() || result.entry_count != 0);
   repeated_ = declined || (status_ == TESSERA_OK && way_ == Way::kFunction && result.repeated != 0);
   Reply reply(replies_, session_->protocol);
-  // Nobody knows whether the run that made them is the one that was stored.
   if (failed(status_) || repeated_) posts_.keep_first(0);
   if (failed(status_)) {
     gave_up_ = TESSERA_OK;
@@ -333,7 +355,7 @@ void Batch::finish(const tessera_result& result, size_t room) {
       error += "; to set the keys one by one, send a pipeline of SETs";
     session_->guard.reply_with_error(sending_, error, reply);
   } else if (repeated_) {
-    // The commands may have run on some value, but nobody knows whether that run is the one that was stored.
+    // The commands may have run on some value, but the run that counts was that of an earlier sending.
     gave_up_ = TESSERA_OK;
     replies_.clear();
     declined ? reply.error(kDeclined) : reply.status("REPEATED");

@@ -86,7 +86,12 @@ class Batch {
   bool make_blind(std::span<tessera_request> steps) const;
   tessera_action run(Cells::Items items);
   bool has_lost_watch(Cells::Items items) const;
+  bool is_blocking_pop() const;
+  bool awaits_its_fate() const;
   bool pops_for_nobody() const;
+  // These two are of the last run. Messages spend a request id, as a change does.
+  bool publishes_once() const { return !posts_.empty() && !request_id_.empty(); }
+  bool has_effect() const { return changed_key_ || publishes_once(); }
   void run_commands(Cells::Items items);
   void store(Cells::Items items);
   void run_on_answer(const tessera_result& result);

@@ -63,6 +63,8 @@ std::string error_for(const tessera_result& result) {
       return "UNAVAILABLE not applied: " + cause;
     case TESSERA_UNKNOWN:
       return "UNKNOWN the write may have been applied: " + cause;
+    case TESSERA_SPENT:
+      return "SPENT " + cause;
     case TESSERA_FULL:
       return "OOM " + cause;
     case TESSERA_LOST:

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A job whose push was confirmed reaches a worker that stays connected, also through one server's crash.
 
 Items: L45, A11, P1 and P83. Workers wait with BLPOP on four gateways. A home or a standby is killed and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A MULTI that writes and publishes does both or neither, also through one server's crash.
 
 Items: L47, P75, P89 and P99. Clients raise a score and publish that in one MULTI with ONCE, and repeat the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """An increment returns its own sum, so no two callers get the same number, also through one server's crash.
 
 Items: L21, P2 and P55. Eight processes draw ticket numbers with increment(key, request_id=...). Each id is

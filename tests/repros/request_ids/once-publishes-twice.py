@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A script with ONCE that is sent again publishes its message once.
 
 There is no fault. A bare PUBLISH takes no ONCE, so a game wraps it in a script with a key and a request id,

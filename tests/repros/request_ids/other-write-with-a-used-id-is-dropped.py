@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A write that ends as applied has taken effect, even if another kind of write has used its request id.
 
 Items: L22 and P15. There is no fault. One order adds a sword and a shield to a bag, and debits and then

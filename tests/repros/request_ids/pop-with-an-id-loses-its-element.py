@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A pop with ONCE gives its element to its caller, also through one server's crash.
 
 Items: L20, P1 and P99. Workers take jobs from lists with ONCE id LPOP, and repeat the same words after

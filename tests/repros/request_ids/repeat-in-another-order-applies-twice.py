@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A transaction that is repeated with its request id applies once, in whatever order it names its keys.
 
 Items: L23 and P52. There is no fault. A trade is sent, and then sent again with its two steps swapped, as by

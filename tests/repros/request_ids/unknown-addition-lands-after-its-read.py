@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """An addition that ended as unknown never takes effect after its client's next read of the counter.
 
 Items: C11, L30 and P14. The client's network fails for 4 s, a few polls into an addition of 100, which passes

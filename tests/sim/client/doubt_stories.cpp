@@ -9,19 +9,22 @@ Answer call(Stage& stage, ClientProcess& client, Request request) {
 }
 
 // Ann's record is published, the answer is lost, and two further writes hide that.
+template <bool kHasId>
 void a_refused_delete_precedes_a_hidden_write(Stage& stage) {
-  stage.must_reach("doubt hidden by later writes");
+  stage.must_reach(kHasId ? "doubt ended by its witness" : "doubt hidden by later writes");
   ClientProcess& ann = stage.client("ann");
   ClientProcess& bo = stage.client("bo");
   const auto erase = stage.start(ann, {.op = TESSERA_DELETE, .key = "pot"});
-  const auto stake = stage.start(ann, {.op = TESSERA_INCREMENT, .key = "pot", .delta = 100, .id = "stake"});
+  const auto stake =
+      stage.start(ann, {.op = TESSERA_INCREMENT, .key = "pot", .delta = 100, .id = kHasId ? "stake" : ""});
   stage.until_probe("logged");
   stage.hold(stage.home(), ann);
   stage.world.run_for(100ms);
   for (int bets = 0; bets < 2; ++bets) call(stage, bo, {.op = TESSERA_INCREMENT, .key = "pot", .delta = 1});
   stage.world.run_for(1500ms);
   stage.release(stage.home(), ann);
-  expect(stage.finish(stake).status == TESSERA_OK, "the request id settles the stake");
+  expect(stage.finish(stake).status == (kHasId ? TESSERA_OK : TESSERA_UNKNOWN),
+         "only a request id settles the stake");
   stage.finish(erase);
   expect(stage.get(bo, "pot").value == "102", "the delete does not run after the stake");
 }
@@ -311,9 +314,10 @@ void an_abandoned_put_is_followed_by_a_get(Stage& stage) {
 std::vector<Story> doubt_stories() {
   return {
       {"ARefusedDeletePrecedesAHiddenWrite",
-       a_refused_delete_precedes_a_hidden_write,
+       a_refused_delete_precedes_a_hidden_write<false>,
        {},
        {"replan_refusals"}},
+      {"ARefusedDeletePrecedesAHiddenWriteWithAnId", a_refused_delete_precedes_a_hidden_write<true>, {}},
       {"AnAbandonedInsertIsFollowedByADelete",
        an_abandoned_insert_is_followed_by_a_delete,
        {},

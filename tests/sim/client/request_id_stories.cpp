@@ -174,7 +174,8 @@ void a_late_replay_is_hidden(Stage& stage) {
   const auto pending = replay_late(stage, ann, purchase());
   bet_twice(stage);
   ann.machine.resume();
-  expect(stage.finish(pending).repeated, "her own retry finds her id");
+  const Answer first = stage.finish(pending);
+  expect(first.status == TESSERA_OK && !first.repeated, "she finds her own mark");
   stage.expect_value("gold", "52");
 }
 
@@ -311,6 +312,22 @@ void the_next_addition_completes_one_in_doubt(Stage& stage) {
   }
 }
 
+void a_read_completes_an_addition_in_doubt(Stage& stage) {
+  Trader adder(stage);
+  for (int messages = 1; messages <= 6; ++messages) {
+    const auto pending = adder.submit(addition(50));
+    adder.until_messages(messages);
+    adder.freeze();
+    stage.finish(pending);
+    stage.network.break_connection(adder.machine, 0ms);
+    adder.thaw();
+    const int64_t before = adder.call(step(TESSERA_COUNTER_GET, "kills")).counter;
+    adder.call(addition());
+    expect(adder.call(step(TESSERA_COUNTER_GET, "kills")).counter == before + 1,
+           "nothing unknown lands after the read");
+  }
+}
+
 // Another writer would drop the tag, as the put does.
 void an_addition_in_doubt_outlasts_its_tag(Stage& stage) {
   Trader adder(stage);
@@ -351,6 +368,10 @@ std::vector<Story> request_id_stories() {
        the_next_addition_completes_one_in_doubt,
        kLongLog,
        {"counter_ignores_tag"}},
+      {"AReadCompletesAnAdditionInDoubt",
+       a_read_completes_an_addition_in_doubt,
+       kLongLog,
+       {"read_leaves_additions"}},
       {"AnAdditionInDoubtOutlastsItsTag",
        an_addition_in_doubt_outlasts_its_tag,
        kLongLog,

@@ -78,6 +78,7 @@ void Trader::take_results() {
     Answer answer{.status = static_cast<tessera_status>(result.status),
                   .repeated = result.repeated != 0,
                   .version = result.version,
+                  .counter = result.counter,
                   .message = result.message};
     if (result.entry_count == 0) answer.value = Bytes(result.value.data, result.value.size);
     for (const tessera_entry& entry : std::span(result.entries, result.entry_count))
