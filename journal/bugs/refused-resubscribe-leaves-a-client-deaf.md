@@ -6,4 +6,6 @@
 
 **Fix.** It closes the connection after a `SUBSCRIBE` that failed in the store, or that it shed. Every library subscribes again when it reconnects.
 
-**Tests.** `Subscribers.AreCutOffIfTheyCannotSubscribe`, and the script.
+**What failed.** The first fix sent `LOST` or `OOM` before the close. An independent test found that ioredis then forgets its channels (`ioredis-stays-deaf-after-a-pause`), and that a full cluster so ended subscriptions that worked (`refused-subscribe-ends-the-others`). Now the close comes with no reply, and a connection that has subscriptions gets `OOM` and stays.
+
+**Tests.** `Subscribers.AreCutOffIfTheyCannotSubscribe`, and the three scripts.

@@ -414,6 +414,10 @@ bool Connection::take(const Parser::Step& step) {
 bool Connection::shed(const Parser::Step& step) {
   if (step.kind == Parser::Kind::kNothing || step.kind == Parser::Kind::kMalformed) return take(step);
   const Envelope envelope = envelope_of(step);
+  if (const Command* command = valid_command_in(envelope); command != nullptr && subscribes(*command)) {
+    session_.subscriptions.cut_off();
+    return true;
+  }
   const Sending sending = guard_.sending_of(valid_command_in(envelope), envelope);
   if (!guard_.may_shed(sending, !envelope.words.empty())) return false;
   if (sending.is_django_increment && answered())
@@ -549,10 +553,8 @@ void Connection::note_refused(Bytes error, const Envelope& envelope) {
   if (const Command* command = command_in(envelope); command != nullptr && command->on_refused != nullptr)
     command->on_refused(envelope.words.from(1), session_);
   const Command* valid = valid_command_in(envelope);
-  if (valid != nullptr && error.starts_with("UNAVAILABLE")) {
-    if (session_.multi.open) guard_.note_queued(*valid, envelope.words.from(1));
-    if (subscribes(*valid)) session_.subscriptions.cut_off();
-  }
+  if (valid != nullptr && session_.multi.open && error.starts_with("UNAVAILABLE"))
+    guard_.note_queued(*valid, envelope.words.from(1));
   session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
 }
 

@@ -44,7 +44,6 @@ TEST(Subscribers, AreCutOffIfTheyCannotSubscribe) {
   RawClient shed = gateway.connect();
   shed.send("GET cut:a\r\nSUBSCRIBE news\r\n");
   EXPECT_THAT(shed.reply(), is_error("UNAVAILABLE"));
-  EXPECT_THAT(shed.reply(), is_error("UNAVAILABLE"));
   EXPECT_EQ(shed.reply(), "");
 }
 

@@ -42,13 +42,19 @@ bool Follower::serve(Seat& seat, Harvest& harvest) {
   RingPosition& at = seat.position;
   if (TESSERA_MUTANT(follower_starts_anywhere)) note_end(at);
   if (seat.is_in_doubt || !reaches(at)) return false;
-  for (uint64_t bytes = 0; at.number < next() && harvest.room_for(bytes) > 0; ++at.number)
-    bytes += kept_[at.number - first_.number].collect(seat.channel, harvest);
+  for (; at.number < next() && !harvest.is_full(); ++at.number)
+    kept_[at.number - first_.number].collect(seat.channel, harvest);
   return true;
 }
 
 void Follower::note_end(RingPosition end) {
   if (!is_following_ && !reaches(end)) start_at(end);
+}
+
+void Follower::look_beyond(const Seat& seat) {
+  if (is_following_ || seat.position != RingPosition{first_.life, next()}) return;
+  is_following_ = true;
+  task_.spawn(follow());
 }
 
 void Follower::sit(Seat& seat) {
@@ -75,13 +81,13 @@ Duration Follower::interval() {
 
 Task<> Follower::follow() {
   ++pace_.followed_rings;
-  while (!seats_.empty()) {
+  do {
     // The seats that it wakes will be back, with the same wishes.
-    const Duration chosen = intervals_.begin()->first;
+    const Duration chosen = intervals_.empty() ? 0ns : intervals_.begin()->first;
     co_await catch_up();
     interval_ = seats_.empty() && chosen != 0ns ? chosen : interval();
     co_await host_.pacer.next(interval_);
-  }
+  } while (!seats_.empty());
   --pace_.followed_rings;
   is_following_ = false;
 }

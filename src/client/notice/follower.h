@@ -51,6 +51,8 @@ class Follower {
   // The ring's end has just been read there. Only such a place may begin what the follower keeps: from
   // any other, it could fail unnoticed again and again while other rings end the listens.
   void note_end(RingPosition end);
+  // For a seat that has had all that it keeps, and leaves without sitting. It looks at the ring once more.
+  void look_beyond(const Seat& seat);
   void sit(Seat& seat);
   // Moves the seat past the entries that have had nothing for it.
   void leave(Seat& seat);

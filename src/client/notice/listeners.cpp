@@ -38,12 +38,7 @@ bool is_position_for(ChannelKind kind, Bytes position) {
 class Listeners::Listener {
  public:
   Listener(Listeners& all, std::unique_ptr<Submission> request, ChannelKind kind, bool at_once)
-      : all_(all),
-        host_(all.host_),
-        request_(std::move(request)),
-        name_(request_->data),
-        at_once_(at_once),
-        harvest_(kind == ChannelKind::kPattern ? kRings : 1) {
+      : all_(all), host_(all.host_), request_(std::move(request)), name_(request_->data), at_once_(at_once) {
     const ChannelName channel{kind, request_->key()};
     const char* position = request_->value().data() + kPositionMark.size();
     for (const uint32_t ring : rings_for(channel)) {
@@ -56,7 +51,7 @@ class Listeners::Listener {
   }
 
   Task<> run() {
-    // A few large entries can fill a result, so no ring always comes first.
+    // A few rings can fill a result, so no ring always comes first.
     const size_t first = places_.size() > 1 ? host_.new_id() / 2 : 0;
     while (request_) {
       TaskGroup reads(host_.env);
@@ -69,8 +64,14 @@ class Listeners::Listener {
       }
       co_await reads.join();
       if (!request_) break;
-      if (!harvest_.empty()) co_return answer();
-      if (at_once_) co_return failure_.status == TESSERA_OK ? answer() : end(failure_);
+      if (at_once_) co_return failure_.status == TESSERA_OK || !harvest_.empty() ? answer() : end(failure_);
+      if (!harvest_.empty()) {
+        // If one ring always has messages at hand, nobody sits, and the others would never be read.
+        if (places_.size() > 1 && !TESSERA_MUTANT(only_seats_are_followed)) {
+          for (const Place& place : places_) place.follower->look_beyond(place.seat);
+        }
+        co_return answer();
+      }
       if (!is_seated) continue;
       for (Place& place : places_) place.follower->sit(place.seat);
       co_await woken_.wait();
@@ -120,15 +121,14 @@ class Listeners::Listener {
       co_return cause;
     if ((head.life != at.life && !TESSERA_MUTANT(follower_ignores_life)) || head.next() < at.number)
       co_return kRingLost;
-    for (uint64_t bytes = 0; at.number < head.next() && request_ && harvest_.room_for(bytes) > 0;) {
+    while (at.number < head.next() && request_ && !harvest_.is_full()) {
       std::vector<Delivery> deliveries;
-      if (const Cause cause =
-              co_await read_deliveries(host_, head, at.number, deliveries, harvest_.room_for(bytes));
+      if (const Cause cause = co_await read_deliveries(host_, head, at.number, deliveries);
           cause.status != TESSERA_OK)
         co_return cause;
       for (Delivery& delivery : deliveries) {
-        if (!request_ || harvest_.room_for(bytes) == 0) break;
-        bytes += delivery.collect(place.seat.channel, harvest_);
+        if (!request_ || harvest_.is_full()) break;
+        delivery.collect(place.seat.channel, harvest_);
         ++at.number;
       }
       if (!at_once_) break;

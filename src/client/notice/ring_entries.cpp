@@ -54,14 +54,13 @@ Task<Cause> read_entries(NoticeHost& host, const OwnedRun& head, uint64_t from, 
 }
 
 Task<Cause> read_deliveries(NoticeHost& host, const OwnedRun& head, uint64_t from,
-                            std::vector<Delivery>& deliveries, uint64_t most_bytes) {
+                            std::vector<Delivery>& deliveries) {
   OwnedRun run;
   if (const Cause cause = co_await read_entries(host, head, from, run); cause.status != TESSERA_OK)
     co_return cause;
   std::vector<std::string> keys;
   size_t count = 0;
-  for (uint64_t bytes = 0; count < run.entries.size() && bytes < std::min(most_bytes, kBytesAtOnce);
-       ++count) {
+  for (uint64_t bytes = 0; count < run.entries.size() && bytes < kBytesAtOnce; ++count) {
     bytes += run.entries[count].body_bytes;
     if (!run.entries[count].is_inline()) keys.push_back(body_key(run.entries[count].id));
   }
@@ -94,16 +93,14 @@ void Harvest::add(const ChannelMessage& message) {
   page->entries.push_back({{name.data(), name.size()}, {message.payload.data(), message.payload.size()}, 0});
 }
 
-uint64_t Harvest::hold(const Buffer& owner, uint64_t bytes) {
+void Harvest::hold(const Buffer& owner, uint64_t bytes) {
   const size_t messages = page->entries.size() - std::exchange(held_messages_, page->entries.size());
-  if (messages == 0) return 0;
+  if (messages == 0) return;
   page->records.push_back(owner);
-  const uint64_t held = bytes + (messages * sizeof(tessera_entry));
-  bytes_ += held;
-  return held;
+  bytes_ += bytes + (messages * sizeof(tessera_entry));
 }
 
-uint64_t Delivery::collect(ChannelName wanted, Harvest& harvest) {
+void Delivery::collect(ChannelName wanted, Harvest& harvest) {
   constexpr size_t kFewMessages = 16;
   if (wanted.kind == ChannelKind::kPattern) {
     for (const ChannelMessage& message : messages_) {
@@ -127,7 +124,7 @@ uint64_t Delivery::collect(ChannelName wanted, Harvest& harvest) {
     for (const uint32_t index : std::ranges::equal_range(by_channel_, wanted, {}, channel_at))
       harvest.add(messages_[index]);
   }
-  return harvest.hold(owner_, bytes_);
+  harvest.hold(owner_, bytes_);
 }
 
 }  // namespace tessera

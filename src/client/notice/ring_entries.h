@@ -21,17 +21,13 @@ Cause take_run(const Glance& glance, OwnedRun& run);
 // Yields the entries from a number below `head.next()` on. There is at least one, unless it fails.
 Task<Cause> read_entries(NoticeHost& host, const OwnedRun& head, uint64_t from, OwnedRun& run);
 
-// One listen's result. It takes no further entry from a ring that has had its share, or once it is full.
+// One listen's result. It takes no further entry of any ring once it is full.
 class Harvest {
  public:
-  explicit Harvest(size_t rings) : share_(kMostBytes / rings) {}
-
-  uint64_t room_for(uint64_t taken_from_ring) const {
-    return bytes_ < kMostBytes && taken_from_ring < share_ ? share_ - taken_from_ring : 0;
-  }
+  bool is_full() const { return bytes_ >= kMostBytes; }
   void add(const ChannelMessage& message);
-  // The messages that were added last point into it. Returns what they and it count for.
-  uint64_t hold(const Buffer& owner, uint64_t bytes);
+  // The messages that were added last point into it.
+  void hold(const Buffer& owner, uint64_t bytes);
   bool empty() const { return page->entries.empty(); }
 
   std::unique_ptr<ScanPage> page = std::make_unique<ScanPage>();
@@ -39,7 +35,6 @@ class Harvest {
  private:
   static constexpr uint64_t kMostBytes = 4 * kMiB;
 
-  const uint64_t share_;
   uint64_t bytes_ = 0;
   size_t held_messages_ = 0;
 };
@@ -52,9 +47,8 @@ class Delivery {
 
   uint32_t bytes() const { return bytes_; }
   std::span<const ChannelMessage> messages() const { return messages_; }
-  // Adds, in their order, the messages that a subscriber of that channel or pattern gets. Returns the bytes
-  // that they count for.
-  uint64_t collect(ChannelName wanted, Harvest& harvest);
+  // Adds, in their order, the messages that a subscriber of that channel or pattern gets.
+  void collect(ChannelName wanted, Harvest& harvest);
 
  private:
   Buffer owner_;
@@ -63,8 +57,8 @@ class Delivery {
   std::vector<uint32_t> by_channel_;  // Indexes of the messages. It is made when it is first needed.
 };
 
-// Like read_entries, with the messages. It stops after about a megabyte, or `most_bytes`.
+// Like read_entries, with the messages. It stops after about a megabyte.
 Task<Cause> read_deliveries(NoticeHost& host, const OwnedRun& head, uint64_t from,
-                            std::vector<Delivery>& deliveries, uint64_t most_bytes = UINT64_MAX);
+                            std::vector<Delivery>& deliveries);
 
 }  // namespace tessera

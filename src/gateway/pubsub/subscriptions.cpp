@@ -56,11 +56,12 @@ Task<> Subscriptions::subscribe(uint32_t kind, OwnedArgs names) {
       if (!each->position.empty())
         backend_.spawn(withdraw(backend_, each, session_.shared.settings.timeout()));
     }
-    // A passing error would only reach an application whose library is about to succeed.
+    // An error would make a library that has just reconnected forget its channels. But a full cluster would
+    // not take back those that still work.
+    if (!error.starts_with("ERR") && (empty() || !error.starts_with("OOM"))) co_return cut_off();
     std::string text;
-    if (!error.starts_with("UNAVAILABLE")) Reply(text, session_.protocol).error(error);
-    session_.output.append(text);
-    co_return cut_off();
+    Reply(text, session_.protocol).error(error);
+    co_return session_.output.append(text);
   }
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (const auto found = fresh.extract(wanted[i])) add(found.mapped());
@@ -126,6 +127,7 @@ Task<> Subscriptions::relay(Backend& backend, Handle subscription) {
   while (Subscriptions* const owner = subscription->owner) {
     if (owner->is_backed_up()) {
       co_await owner->has_room_.wait();
+      lacks_room_since.reset();
       continue;
     }
     const tessera_result result = co_await backend.ask(subscription->request(

@@ -24,7 +24,7 @@ class Subscriptions {
   bool empty() const { return count_ == 0; }
   size_t held_bytes() const { return held_bytes_; }
 
-  // These add their replies to the session's output. One that fails cuts the client off.
+  // These add their replies to the session's output. One that fails changes nothing, or cuts the client off.
   Task<> subscribe(uint32_t kind, OwnedArgs names);
   // With no names it ends all of that kind. Messages that were published before it still arrive.
   Task<> unsubscribe(uint32_t kind, OwnedArgs names);

@@ -438,6 +438,25 @@ void a_busy_ring_hides_no_loss(Stage& stage) {
   }
 }
 
+// Another listener of the same client keeps one ring's messages at hand.
+void a_busy_ring_hides_no_other(Stage& stage) {
+  ClientProcess& sender = stage.client();
+  ClientProcess& reader = stage.client();
+  const std::string busy = channel_in(1);
+  std::string of_all = subscribe(stage, reader, "match:*", TESSERA_PATTERN);
+  std::string of_busy = subscribe(stage, reader, busy);
+  call(stage, sender, asking(TESSERA_PUBLISH, channel_in(0), "goal"));
+  for (int listens = 0;; ++listens) {
+    expect(listens < 4, "the other ring's message arrives");
+    call(stage, sender, asking(TESSERA_PUBLISH, busy, "tick"));
+    of_busy = call(stage, reader, asking(TESSERA_LISTEN, busy, of_busy)).value;
+    const Outcome heard = call(stage, reader, asking(TESSERA_LISTEN, "match:*", of_all, TESSERA_PATTERN));
+    if (std::ranges::count(heard.messages, "goal") == 1) return;
+    of_all = heard.value;
+    stage.world.run_for(100ms);
+  }
+}
+
 void a_result_has_one_limit_for_all_rings(Stage& stage) {
   constexpr size_t kEach = 24;
   const std::string message(16 * kKiB, 'm');
@@ -462,6 +481,7 @@ void a_result_has_one_limit_for_all_rings(Stage& stage) {
 void a_listen_at_once_passes_other_channels(Stage& stage) {
   ClientProcess& client = stage.client();
   const std::string position = subscribe(stage, client);
+  const std::string of_all = subscribe(stage, client, "match:*", TESSERA_PATTERN);
   const std::string other = channel_in(ring_of("news"));
   const std::string message(16 * kKiB, 'm');
   for (size_t bytes = 0; bytes < 6 * kMiB; bytes += message.size())
@@ -469,6 +489,9 @@ void a_listen_at_once_passes_other_channels(Stage& stage) {
            "it is published");
   publish(stage, client, "ours");
   expect(listen_at_once(stage, client, position).messages.size() == 1, "it finds what was waiting");
+  const Outcome all =
+      call(stage, client, asking(TESSERA_LISTEN, "match:*", of_all, TESSERA_PATTERN | TESSERA_AT_ONCE));
+  expect(all.messages.size() * message.size() > 3 * kMiB, "one ring may fill a pattern's result");
 }
 
 void a_lost_ring_is_not_taken_for_its_successor(Stage& stage) {
@@ -577,6 +600,7 @@ std::vector<Story> notice_stories() {
        {"gone_body_is_empty"}},
       {"ABusyRingHidesNoLoss", a_busy_ring_hides_no_loss<0>, kRoomy, {"follower_starts_anywhere"}},
       {"ABusyRingHidesNoLossAtOnce", a_busy_ring_hides_no_loss<TESSERA_AT_ONCE>, kRoomy},
+      {"ABusyRingHidesNoOther", a_busy_ring_hides_no_other, kRoomy, {"only_seats_are_followed"}},
       {"AResultHasOneLimitForAllRings", a_result_has_one_limit_for_all_rings, kRoomy},
       {"AListenAtOncePassesOtherChannels", a_listen_at_once_passes_other_channels, kRoomy},
       {"ALostRingIsNotTakenForItsSuccessor",
