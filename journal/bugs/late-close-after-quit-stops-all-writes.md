@@ -9,3 +9,5 @@
 **Fix.** A connection that ends in any way takes its close off the list. That costs nothing.
 
 **Tests.** `Turns.NoWriteWaitsForTheCloseOfAConnectionThatHasEnded`, and the script.
+
+**Later.** Under [the rule for closed connections](../closed-connections.md) no write waits for a close, so that unit test has gone with its class.

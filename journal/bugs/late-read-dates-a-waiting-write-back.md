@@ -9,3 +9,5 @@
 **Fix.** A write is dated back to the arrival of its connection's latest bytes and no further, which is never before its own arrival. That costs nothing.
 
 **Tests.** `UnseenClose.AWaitingWriteKeepsItsTurnWhenTheNextCommandIsReadLate`, and the script.
+
+**Later.** Under [the rule for closed connections](../closed-connections.md) no write has a date. The test is now `UnseenClose.AWaitingWriteKeepsItsPlaceWhenTheNextCommandIsReadLate`.

@@ -13,3 +13,5 @@
 **Why that stays.** If the write passed and the command skipped its key, a write that then failed would leave the key undeleted, and an `INCR` would build on the old value. The command could take wanted keys out of turn instead. That needs requests between threads in the code that orders abandoned writes, where a mistake loses a write, and the gain is one refusal less.
 
 **Tests.** `UnseenClose.ALongDelLetsGoOfTheKeysThatItHasWritten`, and the script. The script `long-del-holds-its-last-keys` shows what remains, and is expected to fail.
+
+**Later.** Under [the rule for closed connections](../closed-connections.md) a long command enters each key only as it comes to it, and `long-del-holds-its-last-keys` passes.

@@ -17,3 +17,5 @@
 **What remains.** With eight threads, 9 of 1,000 still failed, and 58 before either fix. That is `slow-link-waits`.
 
 **Tests.** The script, `Turns.OrdinaryWritesOverASlowLinkDoNotWaitForEachOther`, `Turns.LoadLetsNoWritePassASlowOne`, and `UnsettledKeys.OnlyACrowdMakesASlowWriteMorePatient`.
+
+**Later.** The rounds of [the rule for closed connections](../closed-connections.md) have replaced this rule and its three unit tests. `Writers.OfAKeyGoOneByOneUntilItIsBusyAndThenTogether` and the script test them.

@@ -34,3 +34,5 @@ So does a client that keeps its socket full. Beside one of those and one that ke
 **What is left.** While a connection is not being read, a `close_notify` behind more than 32 KiB goes unseen, as the end of a plain stream does behind a full socket. The commands of that backlog that have yet to begin are not ordered before the client's later writes.
 
 `close-hides-behind-a-backlog` shows it. Decrypting further ahead only moves the limit, and takes the memory whose lack has stopped the reading. A close that is still in the client's own buffer shows nowhere. Refusing the backlog of every connection that has waited would fail bulk loads at each failover.
+
+**Later.** `CloseWatch` has given way to [the rule for closed connections](../closed-connections.md), under which no write waits for another connection's input.

@@ -19,3 +19,5 @@
 **What remains.** Two gateways do not know of each other. If a close never arrives, a write that its thread has not read, or that waits behind others of its pipeline, is like one that the network has delayed. A flush then holds nothing either.
 
 **Tests.** `UnseenClose.*`, and the three scripts.
+
+**Later.** Turns and their times have given way to [the rule for closed connections](../closed-connections.md).

@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include "gateway/peer.h"
@@ -20,13 +21,13 @@ tcp_info info_of(int socket) {
 }  // namespace
 
 ClientSocket::ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls,
-                           StreamEvents& events, CloseWatch::Own& close_watch)
+                           StreamEvents& events)
     : fd_(socket.get()) {
   if (tls == nullptr) {
     stream_ = loop.adopt(std::move(socket), events);
     return;
   }
-  std::unique_ptr<TlsStream> encrypted = tls->adopt(loop, std::move(socket), events, close_watch);
+  std::unique_ptr<TlsStream> encrypted = tls->adopt(loop, std::move(socket), events);
   tls_ = encrypted.get();
   stream_ = std::move(encrypted);
 }
@@ -94,6 +95,15 @@ ClientSocket::State ClientSocket::state() const {
           reset ? 0ms
                 : std::min(info.tcpi_last_ack_recv, has_notified ? info.tcpi_last_data_recv : UINT32_MAX) *
                       1ms};
+}
+
+ClientSocket::Sight ClientSocket::look() const {
+  if (tls_ != nullptr && tls_->has_ended()) return Sight::kClosed;
+  if (tls_ != nullptr && tls_->was_drained()) return Sight::kOpen;
+  pollfd end{.fd = fd_, .events = POLLRDHUP};
+  const int found = ::poll(&end, 1, 0);
+  if (found > 0) return Sight::kClosed;
+  return found == 0 && tls_ == nullptr ? Sight::kOpen : Sight::kUnread;
 }
 
 Duration ClientSocket::since_received() const { return info_of(fd_).tcpi_last_data_recv * 1ms; }

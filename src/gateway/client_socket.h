@@ -11,6 +11,8 @@ namespace tessera::gateway {
 
 class ClientSocket {
  public:
+  enum class Sight : uint8_t { kOpen, kClosed, kUnread };
+
   struct State {
     bool closed = false;  // The client has closed at least its sending side.
     bool reset = false;
@@ -26,8 +28,7 @@ class ClientSocket {
   };
 
   // With `tls`, every count of bytes but a Transfer's is of encrypted ones, from the first reply on.
-  ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls, StreamEvents& events,
-               CloseWatch::Own& close_watch);
+  ClientSocket(net::Loop& loop, net::Descriptor socket, const TlsIdentity* tls, StreamEvents& events);
 
   Transfer receive(MutableBytes into) { return stream_->receive(into); }
   // Whether the last read may have left input although it had room.
@@ -45,6 +46,8 @@ class ClientSocket {
   // A client that has closed its socket wholly answers any reply with a reset.
   bool is_reset() const;
   State state() const;
+  // Whether a close has reached this machine. With TLS it may hide in input that is still unread.
+  Sight look() const;
   // Since the client's latest bytes reached this machine.
   Duration since_received() const;
   uint64_t sent_bytes() const { return sent_bytes_ + (withholds() ? 1 : 0); }

@@ -20,11 +20,14 @@ constexpr size_t kBacklogShare = 8;
 constexpr size_t kSendBytes = 64 * kKiB;
 constexpr Duration kLinger = 1ms;
 
+// A connection whose commands run at once, as scripts without keys do, gives its thread back after this long.
+constexpr Duration kLongestPump = 10ms;
+// How often one whose commands wait looks after them.
+constexpr Duration kSlowInterval = 50ms;
+
 // How often the kernel is asked for what no event tells of.
 constexpr Duration kDoubtInterval = 2ms;
 constexpr Duration kCloseInterval = 50ms;
-// The ages that the kernel gives are no finer.
-constexpr Duration kLongestKernelTick = 10ms;
 // How long a proxy has to reject a connection's last reply. The next job may be held meanwhile, so this must
 // end before that job could have timed out.
 constexpr Duration kLastResetWithin = kShortestTimeout * 3 / 4;
@@ -72,26 +75,26 @@ const Command* valid_command_in(const Envelope& envelope) {
 }  // namespace
 
 Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
-                       Shared& shared, uint64_t id, const Time& caught_up_at, std::function<void()> on_end)
-    : session_(backend, interpreter, guard_, shared, id, wake_),
+                       Shared& shared, uint64_t id, const CaughtUp& caught_up, WriteTable::Tick accepted_at,
+                       std::function<void()> on_end)
+    : session_(backend, interpreter, guard_, shared, id, wake_, *this),
       on_end_(std::move(on_end)),
       wake_(loop, [this] { pump(); }),
       recheck_(loop, [this] { wake_.soon(); }),
       look_(loop, [this] { see_if_client_waits(); }),
       linger_(loop, [this] { on_writable(); }),
-      slow_(loop, [this] { doubt_slow_writes(); }),
+      slow_(loop, [this] { tend_slow_writes(); }),
       window_(session_, wake_),
+      caught_up_(caught_up),
       read_bytes_(kLeastReadBytes),
-      close_watch_(shared.closes, socket.get(), id),
       socket_(std::in_place, loop, std::move(socket), shared.settings.tls.get(),
-              static_cast<StreamEvents&>(*this), close_watch_),
-      guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {
+              static_cast<StreamEvents&>(*this)),
+      guard_(loop, shared.guards, *this, wake_, caught_up.at, shared.settings.timeout()),
+      silent_since_(loop.now()) {
+  writer_.note_open(accepted_at);
   // Nothing has been sent, so this is when the kernel made the connection, however late it was accepted.
   arrivals_.note_look(now() - socket_->state().since_sent, 0);
 }
-
-// Writes may be waiting for a close that it has not read.
-Connection::~Connection() { close_watch_.forget(); }
 
 Guarded::View Connection::view() {
   return {
@@ -113,23 +116,10 @@ Guarded::View Connection::view() {
       .is_exempt = session_.never_resends || !session_.authenticated};
 }
 
-// A hold may be made early, because it applies only to commands that come kPatience after its own.
-void Connection::doubt_slow_writes() {
+void Connection::tend_slow_writes() {
   if (idle() && !is_next_) return;
-  ledger_.doubt_writes(Doubt::kSlow, now());
   ledger_.yield_if_stuck();
   wake_.soon();
-}
-
-// Its client's timeout has also run while it lay in the socket.
-void Connection::doubt_write_if_read_late() {
-  if (!ledger_.has_place() || !socket_ || !std::exchange(is_arrival_undated_, false)) return;
-  const Duration age = socket_->since_received();
-  const Duration unread_for = age - (now() - last_arrival_);
-  if (unread_for <= kLongestKernelTick) return;
-  // The late bytes may be those of a later command.
-  ledger_.date_back(now() - age + kLongestKernelTick);
-  ledger_.doubt_writes(Doubt::kSlow, now());
 }
 
 // A job that writes keeps its turn until it ends.
@@ -137,35 +127,28 @@ void Connection::end_turn() {
   if (jobs_.empty() || !ledger_.is_writes_turn()) ledger_.end_turn();
 }
 
-// Others wait for a connection that is being read until it has come to the end of its input.
+// A turn of the loop that has brought no event has looked at the socket too. Otherwise a client that sends
+// a write and its close together would be refused for what others wrote while it was idle.
+void Connection::note_silence() {
+  if (reading_ && caught_up_.at > silent_since_) writer_.note_open(caught_up_.tick);
+}
+
 void Connection::look_for_close() {
-  if (end_of_input_ || has_noted_close_) return note_close();
-  if (close_watch_.is_blind()) on_abandoned();
-  if (reading_ || !close_watch_.is_awaited()) return;
-  if (!session_.shared.settings.tls || socket_->state().closed) return note_close();
-  if (!close_watch_.is_awaited()) return;  // It has read ahead, and found no close.
-  doubt_writes_since_arrival();
-  close_watch_.go_blind();
-}
-
-// It refuses nothing, so it need not wait for the guard's judgement.
-void Connection::note_close() {
-  if (std::exchange(has_noted_close_, true)) return on_abandoned();
-  doubt_writes_since_arrival();
-  close_watch_.forget();
-}
-
-void Connection::doubt_writes_since_arrival() {
-  const Time at = now();
-  ledger_.doubt_writes(Doubt::kLeft, at - socket_->since_received());
-}
-
-void Connection::doubt_writes_if_resendable() {
-  if (guard_.may_be_resent()) on_abandoned();
+  if (writer_.is_closed()) return;
+  note_silence();
+  const WriteTable::Tick tick = session_.shared.writes.now();
+  const ClientSocket::Sight sight = socket_->look();
+  if (sight == ClientSocket::Sight::kClosed) return writer_.note_closed();
+  // A close behind more input than is read ahead stays unseen, like one that the network holds up.
+  const bool is_blind = sight == ClientSocket::Sight::kUnread && (!reading_ || input_full_);
+  if (is_blind) writer_.bar_reads();
+  if (is_blind || sight == ClientSocket::Sight::kOpen) writer_.note_open(tick);
 }
 
 void Connection::on_readable() {
   const Time looked_at = now();
+  note_silence();
+  silent_since_ = looked_at;
   guard_.before_read(looked_at);
   std::array<char, kLeastReadBytes> dropped;
   const MutableBytes room = session_.quitting ? MutableBytes(dropped) : in_.room(read_bytes_);
@@ -177,8 +160,7 @@ void Connection::on_readable() {
   if (received.bytes > 0) {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
-    ledger_.note_arrival();
-    is_arrival_undated_ = true;
+    ledger_.note_arrival(received.bytes);
     client_waits_ = has_paused_ = false;
     active_ |= !session_.quitting;
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
@@ -201,6 +183,7 @@ void Connection::date_arrivals() {
 // that has closed only its sending side looks the same, until a reply is acknowledged or draws a reset.
 void Connection::on_end_of_input() {
   end_of_input_ = true;
+  writer_.note_closed();
   guard_.note_end_of_input();
   if (!in_.empty()) doubted_at_ = socket_->sent_bytes();
 }
@@ -242,10 +225,9 @@ void Connection::pump() {
   look_for_short_pause();
   start_commands();
   run_.note_pipeline(is_next_ && ledger_.is_writes_turn());
-  look_for_close();
-  doubt_write_if_read_late();
+  if (!reading_) look_for_close();
   if (end_of_input_ || session_.quitting || is_hurried()) session_.blocker.give_up();
-  if (!slow_.armed() && (!idle() || is_next_) && !session_.blocker.is_waiting()) slow_.after(Turn::kPatience);
+  if (!slow_.armed() && (!idle() || is_next_) && !session_.blocker.is_waiting()) slow_.after(kSlowInterval);
   control_shedding();
   if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
     const bool was_full = output_full();
@@ -257,6 +239,7 @@ void Connection::pump() {
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
   guard_.after_turn();
+  writer_.note_resendable(guard_.may_be_resent());
   held_.set(out_.held_bytes() + window_.held_bytes() + run_.held_bytes() + parser_.held_bytes() +
             session_.multi.held_bytes() + guard_.held_bytes() + ledger_.held_bytes() +
             session_.outbox.held_bytes() + session_.subscriptions.held_bytes());
@@ -333,6 +316,7 @@ void Connection::start_commands() {
   starved_ = false;
   is_next_ = run_.is_under_way() && !end_run();
   if (is_next_) return;
+  const Time began = now();
   while (!session_.quitting || window_.in_mid_command()) {
     const bool begun = window_.in_mid_command();
     const bool sheds = !begun && shedding();
@@ -349,6 +333,7 @@ void Connection::start_commands() {
       break;
     }
     guard_.note_command();
+    ledger_.note_command(in_.size() - step.bytes);
     if (!begun && in_.size() == step.bytes && awaits_pause()) break;
     const bool refusing = sheds || (guarded && is_up_to_the_guard(envelope_of(step)));
     if (!(refusing ? shed(step) : !blocked && take(step))) {
@@ -359,6 +344,10 @@ void Connection::start_commands() {
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     run_.note_taken();
     pass(step.bytes);
+    if (!refusing && !in_.empty() && idle() && now() >= began + kLongestPump) {
+      recheck_.after(0ns);
+      break;
+    }
   }
   if (!is_next_) end_turn();
   if (started == 0) return;
@@ -378,7 +367,7 @@ void Connection::pass(size_t bytes) {
 
 // A client that may have gone, and one that is about to be cut off, start one command at a time.
 bool Connection::may_begin_run(const Envelope& envelope) const {
-  return !envelope.id && !end_of_input_ && !has_noted_close_ && !stopped_at_;
+  return !envelope.id && !writer_.is_closed() && !stopped_at_;
 }
 
 bool Connection::end_run() {
@@ -482,10 +471,12 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
   if (!ledger_.is_in_turn() && !is_queued(command))
     ledger_.begin_turn(session_.multi.footprint_of({&command, args}));
-  // Its client's timeout also runs while the guard holds it back.
-  if (session_.starting.fingerprint.writes && answered()) ledger_.take_place();
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
-  if (verdict == Guard::Verdict::kWait) return false;
+  writer_.note_resendable(guard_.may_be_resent());
+  if (verdict == Guard::Verdict::kWait) {
+    ledger_.leave_place();  // Others need not wait for news of this client.
+    return false;
+  }
   if (verdict == Guard::Verdict::kRun && command.on_keys() && ledger_.is_writes_turn() && answered()) {
     session_.rivalry.begin_write(command.keys_in(args)[0], now());
     if (pipelined && may_begin_run(envelope) && run_.begin(in_.bytes())) return false;
@@ -591,8 +582,9 @@ void Connection::send() {
 }
 
 void Connection::hang_up() {
+  note_silence();
+  writer_.note_closed();
   guard_.note_hang_up();
-  note_close();
   socket_.reset();
   end_of_input_ = true;
   session_.quitting = session_.ending = true;
@@ -611,6 +603,7 @@ void Connection::control_reading() {
       !session_.authenticated || short_of_memory ? kScantBytes : settings.buffer_bytes / kBacklogShare;
   // Input that will never run is read all the same, because the client may read no reply before it has sent
   // it.
+  if (!reading_) silent_since_ = now();
   reading_ = !end_of_input_ && (session_.quitting || starved_ || in_.size() < ahead);
   if (!reading_) socket_drained_ = false;
   if (socket_) socket_->set_reading(reading_);

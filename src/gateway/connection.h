@@ -12,36 +12,37 @@
 
 namespace tessera::gateway {
 
-class Connection final : StreamEvents, Guarded {
+// The start of a loop's last turn that delivered every event.
+struct CaughtUp {
+  Time at;
+  WriteTable::Tick tick = 0;
+};
+
+class Connection final : StreamEvents, Guarded, Writer::Socket {
  public:
-  // `caught_up_at` is kept at a time by which the loop has delivered all events.
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
   Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
-             Shared& shared, uint64_t id, const Time& caught_up_at, std::function<void()> on_end);
-  ~Connection();
+             Shared& shared, uint64_t id, const CaughtUp& caught_up, WriteTable::Tick accepted_at,
+             std::function<void()> on_end);
 
   // To be called about once a second.
   void tend();
   // Goes on serving until the client pauses, or for about the timeout, and ends when it has its replies.
   void stop();
-  // Holds back commands on the keys of its writes in flight, if a resend of those would do harm.
-  void doubt_writes_if_resendable();
 
  private:
   void on_readable() override;
   void on_writable() override;
   View view() override;
   void on_reset() override { shedding_ = true; }
-  void on_abandoned() override { ledger_.doubt_writes(Doubt::kLeft, now()); }
-  void on_unproven_resend() override { session_.shared.unsettled.ask_all_threads(); }
+  void on_abandoned() override { writer_.bar_reads(); }
+  void on_unproven_resend() override { session_.shared.writes.doubt_resendable(); }
+  void look_for_close() override;
 
-  void doubt_slow_writes();
-  void doubt_write_if_read_late();
+  void note_silence();
+  void tend_slow_writes();
   // For when the command that was being started has ended, or has given the library all of its keys.
   void end_turn();
-  void look_for_close();
-  void note_close();
-  void doubt_writes_since_arrival();
   void see_if_client_waits();
   void end_sending();
   void pump();
@@ -107,12 +108,13 @@ class Connection final : StreamEvents, Guarded {
   Buffer in_{session_.memory};
   Arrivals arrivals_;
   Ledger& ledger_ = session_.ledger;
+  Writer& writer_ = ledger_.writer();
+  const CaughtUp& caught_up_;
   Output& out_ = session_.output;
   Charge held_{session_.memory};  // For all that has no charge of its own.
   size_t read_bytes_;
   std::string lone_text_;  // The reply to a command that runs alone.
   Reply lone_reply_{lone_text_, Protocol::kResp2};
-  CloseWatch::Own close_watch_;
   std::optional<ClientSocket> socket_;  // Nothing once it is broken.
   Guard guard_;
 
@@ -122,8 +124,6 @@ class Connection final : StreamEvents, Guarded {
   bool socket_drained_ = true;
   bool socket_full_ = false;
   bool end_of_input_ = false;  // The client has closed its side, and may have gone.
-  bool is_arrival_undated_ = false;
-  bool has_noted_close_ = false;
   bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
   bool has_paused_ = false;    // The same for a shorter while, with all its replies read.
   bool reading_ = true;
@@ -132,6 +132,7 @@ class Connection final : StreamEvents, Guarded {
   unsigned quiet_seconds_ = 0;
   uint64_t read_by_client_ = 0;  // As tend() last saw it.
   unsigned anonymous_seconds_ = 0;
+  Time silent_since_;  // The loop has watched the socket since then, and has found nothing.
   Time last_arrival_;
   Time last_sent_;
   // While it is unknown whether the client has gone, this has the bytes that were sent before its input

@@ -16,9 +16,9 @@ namespace tessera::gateway {
 
 struct Session {
   Session(Backend& backend, Interpreter& of_thread, Guard& own_guard, Shared& all, uint64_t number,
-          Timer& wake)
+          Timer& wake, Writer::Socket& socket)
       : shared(all),
-        ledger(backend, all, number, Charge(memory)),
+        ledger(backend, all, number, memory, &socket),
         channel(backend, all, ledger),
         interpreter(of_thread),
         guard(own_guard),

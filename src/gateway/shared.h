@@ -6,10 +6,9 @@
 #include <vector>
 
 #include "gateway/census.h"
-#include "gateway/execute/close_watch.h"
 #include "gateway/execute/recent_writers.h"
 #include "gateway/execute/run_policy.h"
-#include "gateway/execute/unsettled.h"
+#include "gateway/execute/write_table.h"
 #include "gateway/guard/guard.h"
 #include "gateway/memory.h"
 #include "gateway/pubsub/audience.h"
@@ -59,8 +58,7 @@ struct Shared {
   LatestCensus* census = nullptr;
   GuardMemory guards{settings.buffer_bytes};
   ScriptCache scripts;
-  UnsettledKeys unsettled;
-  CloseWatch closes;
+  WriteTable writes{settings.buffer_bytes / (4 * kKiB)};
   RecentWriters writers;
   RunPolicy runs;
   Audience audience;

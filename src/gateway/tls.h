@@ -1,7 +1,6 @@
 // TLS with a certificate, for the gateway's clients.
 #pragma once
 
-#include "gateway/execute/close_watch.h"
 #include "net/loop.h"
 
 struct ssl_ctx_st;
@@ -16,6 +15,8 @@ class TlsStream : public Stream {
   // Whether the input has ended, which a close_notify tells while the connection stays open. It reads ahead
   // for that, but sees no end that lies behind more than 32 KiB.
   virtual bool has_ended() = 0;
+  // Whether the last read, or the last look for the end, has taken all that had come.
+  virtual bool was_drained() const = 0;
   // Whether the last read has left input in the kernel although it had room, to give the thread back.
   virtual bool was_cut_short() const = 0;
   // Those that receive() will give, and that the kernel no longer has.
@@ -31,8 +32,7 @@ class TlsIdentity {
   TlsIdentity(const std::string& cert_file, const std::string& key_file);
 
   // Any thread may call this.
-  std::unique_ptr<TlsStream> adopt(net::Loop& loop, net::Descriptor socket, StreamEvents& events,
-                                   CloseWatch::Own& close_watch) const;
+  std::unique_ptr<TlsStream> adopt(net::Loop& loop, net::Descriptor socket, StreamEvents& events) const;
 
  private:
   std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;

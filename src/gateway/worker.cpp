@@ -32,11 +32,11 @@ void Worker::await_store(std::chrono::steady_clock::time_point deadline) {
 void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
-  shared_.closes.watch(socket.get(), id,
-                       shared_.settings.tls ? CloseWatch::Sign::kAnyInput : CloseWatch::Sign::kEndOfStream);
-  loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
-    connections_.try_emplace(id, loop_, std::move(*held), *backend_, interpreter_, shared_, id, caught_up_at_,
-                             [this, id] {
+  // Every connection that its client makes later is accepted later.
+  const WriteTable::Tick accepted_at = shared_.writes.now();
+  loop_.post([this, id, accepted_at, held = std::make_shared<net::Descriptor>(std::move(socket))] {
+    connections_.try_emplace(id, loop_, std::move(*held), *backend_, interpreter_, shared_, id, caught_up_,
+                             accepted_at, [this, id] {
                                --load_;
                                --shared_.connections;
                                connections_.erase(id);
@@ -70,20 +70,15 @@ void Worker::run(Client client) {
     Backend backend(loop_, std::move(client), courier_);
     backend_ = &backend;
     courier_.set_backend(backend);
-    shared_.unsettled.join([this] {
-      loop_.post([this] {
-        for (auto& [id, connection] : connections_) connection.doubt_writes_if_resendable();
-        shared_.unsettled.answer();
-      });
-    });
     chores.spawn(tend(backend));
     chores.spawn(probe(backend));
     Time next_trim;
     Time now = loop_.now();
     // Another thread's connections may need its courier.
     while (!stopping_ || shared_.connections > 0) {
+      const WriteTable::Tick tick = shared_.writes.now();
       loop_.turn(kLongestTurn);
-      if (!loop_.is_behind()) caught_up_at_ = now;
+      if (!loop_.is_behind()) caught_up_ = {now, tick};
       now = loop_.now();
       if (now >= next_trim) {
         trim_heap(shared_.settings.buffer_bytes / 8 * 5);
@@ -93,7 +88,6 @@ void Worker::run(Client client) {
     // Only this client can settle its unknown writes, and the next gateway's readers would not wait for them.
     for (const Time end = now + kLongestSettling; backend.is_settling() && loop_.now() < end;)
       loop_.turn(kLongestTurn);
-    shared_.unsettled.leave();
     backend_ = nullptr;
   }
 }
@@ -111,7 +105,8 @@ Task<> Worker::tend(Backend& backend) {
 Task<> Worker::probe(Backend& backend) {
   Shared uncounted{shared_.settings};
   for (;; co_await sleep_for(loop_, kBetweenProbes)) {
-    Ledger ledger(backend, uncounted, 0);
+    Account memory(uncounted.memory);
+    Ledger ledger(backend, uncounted, 0, memory);
     Channel channel(backend, uncounted, ledger);
     const Time began = loop_.now();
     const tessera_result result = co_await channel.ask(Request::get(kProbeKey));

@@ -40,7 +40,7 @@ class Worker {
   Backend* backend_ = nullptr;
   Interpreter interpreter_{shared_.memory};
   std::map<uint64_t, Connection> connections_;
-  Time caught_up_at_;  // Every event that had come by then has been delivered.
+  CaughtUp caught_up_;
   bool stopping_ = false;
   std::atomic<size_t> load_ = 0;
 

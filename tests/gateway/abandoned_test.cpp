@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "gateway/in_process.h"
+#include "gateway/unruly_store.h"
 
 namespace tessera::gateway {
 namespace {
@@ -200,24 +201,23 @@ TEST_F(UnseenClose, AReadDoesNotWaitForASlowWrite) {
   release_the_store();
 }
 
-TEST_F(UnseenClose, ALaterWriteWaitsForAThreadThatHasYetToReadTheFirst) {
+TEST_F(UnseenClose, AThreadThatHasYetToReadAWriteHoldsNobodyUpAndThenRefusesIt) {
   beside_first.send("DEL freeze:a\r\n");
   ASSERT_TRUE(support::eventually([&] { return later("EXISTS frozen") == integer(1); }));
-  first.send("ONCE order-1 SET a 1\r\n");
+  first.send("ONCE order-1 SET b 1\r\nONCE order-1 SET a 1\r\nONCE order-1 SET c 1\r\n");
   first.close_own_side();
-  later.send("SET a 100\r\n");
-  std::this_thread::sleep_for(100ms);
-  EXPECT_EQ(beside_later("GET b"), kNull);
+  ASSERT_TRUE(support::eventually([&] { return first.is_heard(); }));
+  EXPECT_EQ(later("SET a 100"), kOk);
   release_the_store();
   EXPECT_EQ(first.reply(), kOk);
-  EXPECT_EQ(later.reply(), kOk);
-  EXPECT_EQ(later("GET a"), bulk("100"));
+  for (int i = 0; i < 2; ++i) EXPECT_THAT(first.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(later("MGET a b c"), "*3\r\n" + bulk("100") + bulk("1") + kNull);
 }
 
-TEST_F(UnseenClose, AWaitingWriteKeepsItsTurnWhenTheNextCommandIsReadLate) {
-  time_out_on("DEL last:b" + repeat(" c", 300) + " a");
+TEST_F(UnseenClose, AWaitingWriteKeepsItsPlaceWhenTheNextCommandIsReadLate) {
+  time_out_on("MSET last:a 1 last:b 1");
   first.close_own_side();
-  later.send("SET a 100\r\n");
+  later.send("SET last:a 100\r\n");
   EXPECT_EQ(beside_later("SET d 1"), kOk);
   beside_later.send("DEL freeze:a\r\n");
   EXPECT_TRUE(support::eventually([&] { return beside_first("EXISTS frozen") == integer(1); }));
@@ -227,26 +227,50 @@ TEST_F(UnseenClose, AWaitingWriteKeepsItsTurnWhenTheNextCommandIsReadLate) {
   EXPECT_EQ(beside_later.reply(), integer(0));
   let_the_first_thread_run();
   EXPECT_EQ(beside_later("SET release-last 1"), kOk);
-  EXPECT_EQ(first.reply(), integer(0));
+  EXPECT_EQ(first.reply(), kOk);
   EXPECT_EQ(later.reply(), kOk);
-  EXPECT_EQ(beside_later("GET a"), bulk("100"));
+  EXPECT_EQ(beside_later("GET last:a"), bulk("100"));
 }
 
-TEST(UnsettledKeys, OnlyACrowdMakesASlowWriteMorePatient) {
-  UnsettledKeys all;
-  const UnsettledKeys::Keys keys{UnsettledKeys::key_of("a")};
-  const UnsettledKeys::Terms slow{.since = Time() + 1s, .since_in_a_crowd = Time() + 3s, .bars_reads = false};
-  const auto admits_at = [&](Duration turn) {
-    return all.admit(keys, {.turn = Time() + turn, .writes = true});
-  };
-  std::deque<UnsettledKeys::Hold> holds;
-  holds.emplace_back(all, 1, keys, slow);
-  EXPECT_FALSE(admits_at(2s));
-  while (holds.size() < 100) holds.emplace_back(all, holds.size() + 1, keys, slow);
-  EXPECT_TRUE(admits_at(2s));
-  EXPECT_FALSE(admits_at(4s));
-  holds.back().tighten({.since = Time()});  // Its client has left.
-  EXPECT_FALSE(admits_at(2s));
+// The first client ends its sending while the store holds its first key, and reads on.
+class HalfClosed : public UnseenClose {
+ protected:
+  void send_and_close(const std::string& commands) {
+    EXPECT_EQ(first("CLIENT NO-RESEND ON"), kOk);
+    store::stall_writes_of("first");
+    first.send(commands);
+    ASSERT_TRUE(support::eventually([] { return store::stalled_writes() > 0; }));
+    store::stall_writes_of(std::nullopt);
+    first.close_own_side();
+    ASSERT_TRUE(support::eventually([&] { return first.is_heard(); }));
+  }
+};
+
+TEST_F(HalfClosed, APipelineEndsAtTheFirstKeyThatAnotherHasWrittenSince) {
+  send_and_close("SET first 1\r\nSET a 1\r\nSET b 1\r\nSET c 1\r\n");
+  EXPECT_EQ(later("SET b 100"), kOk);
+  store::release_writes();
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(first.reply(), kOk);
+  for (int i = 0; i < 2; ++i) EXPECT_THAT(first.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(later("MGET a b c"), "*3\r\n" + bulk("1") + bulk("100") + kNull);
+}
+
+TEST_F(HalfClosed, ALongDelSparesOnlyThatKey) {
+  EXPECT_EQ(later("MSET a 1 b 1"), kOk);
+  send_and_close("DEL first" + repeat(" c", 300) + " a b\r\n");
+  EXPECT_EQ(later("SET a 100"), kOk);
+  store::release_writes();
+  EXPECT_THAT(first.reply(), is_error("UNKNOWN"));
+  EXPECT_EQ(later("MGET a b"), "*2\r\n" + bulk("100") + kNull);
+}
+
+TEST(HalfClosedJobs, ThatFollowEachOtherOnOneKeyAreAllServed) {
+  const InProcess gateway;
+  for (int i = 1; i <= 50; ++i) {
+    RawClient job = gateway.connect();
+    job.send_and_close_own_side("ONCE " + std::to_string(i) + " INCR a\r\n");
+    ASSERT_EQ(job.reply(), integer(i));
+  }
 }
 
 }  // namespace

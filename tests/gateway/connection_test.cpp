@@ -271,6 +271,15 @@ TEST_P(EitherOrder, WritesThatAClientSendsAgainAfterItsOwnTimeoutApplyOnce) {
   EXPECT_EQ(redis("INCR a"), integer(6));
 }
 
+TEST(Outcomes, AKeyWithTheSamePublicHashIsNotTakenForAResend) {
+  ASSERT_EQ(std::hash<Bytes>()("shop:own\x2e\x69\xb8\x73\x73\x5c\xa1\x77"),
+            std::hash<Bytes>()("bank:gold:player"));
+  const InProcess gateway({.timeout_ms = 2000});
+  time_out(gateway, R"(INCR "shop:own\x2e\x69\xb8\x73\x73\x5c\xa1\x77")" + std::string("\r\n"));
+  EXPECT_EQ(gateway.connect()("INCR bank:gold:player"), integer(1));
+  EXPECT_EQ(gateway.connect().call({"GET", "shop:own\x2e\x69\xb8\x73\x73\x5c\xa1\x77"}), bulk("1"));
+}
+
 TEST(Outcomes, WritesThatAreSafeToRepeatAndWritesOfClientsThatNeverWaitAreNotTakenForResends) {
   const InProcess gateway({.timeout_ms = 2000});
   time_out(gateway, "SET a 5\r\n");

@@ -69,6 +69,19 @@ TEST(Closing, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
   EXPECT_EQ(redis.reply(), integer(0));
 }
 
+// Each script takes its whole 1.5 s.
+TEST(Closing, TheRestOfAPipelineOfScriptsEndsWithItsClient) {
+  const InProcess gateway;
+  {
+    RawClient redis = gateway.connect();
+    redis("PING");  // A gateway without a password turns away a client that has closed before it is accepted.
+    redis.send(repeat("EVAL \"while true do end\" 0\r\n", 200));
+  }
+  wait_for_commands(gateway, 2);
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 0; }));
+  EXPECT_LT(gateway.metric("commands_total"), 200);
+}
+
 TEST(Closing, AClosedConnectionFinishesItsCommandAndStartsNoOther) {
   const InProcess gateway;
   store_slow_keys(2000);

@@ -1,4 +1,4 @@
-// Whether a write on another thread waits for a TLS client that sends only a close_notify. The test turns the
+// A TLS client that sends only a close_notify undoes no later write on another thread. The test turns the
 // connection's loop itself, so that thread is stalled just where the test says.
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -10,12 +10,15 @@
 #include "gateway/connection.h"
 #include "gateway/execute/courier.h"
 #include "gateway/in_process.h"
+#include "gateway/secret_hash.h"
 #include "net/resolver.h"
 
 namespace tessera::gateway {
 namespace {
 
-class TlsClose : public testing::Test {
+using enum Writer::Admission;
+
+class TlsClose : public testing::Test, Writer::Socket {
  protected:
   // The store answers no request for it until the test is over.
   static constexpr const char* kKey = "held:sword";
@@ -30,22 +33,23 @@ class TlsClose : public testing::Test {
     const int on = 1;
     ::setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     ASSERT_TRUE(turn_until([&] { return accepted.is_open(); }));
-    shared.closes.watch(accepted.get(), 1, CloseWatch::Sign::kAnyInput);
-    connection.emplace(loop, std::move(accepted), backend, interpreter, shared, 1, caught_up_at,
+    connection.emplace(loop, std::move(accepted), backend, interpreter, shared, 1, caught_up, 0,
                        [this] { connection.reset(); });
     SSL_set_fd(ssl.get(), client.get());
     ASSERT_TRUE(turn_until([&] { return SSL_connect(ssl.get()) == 1; }));
     // Otherwise it would depend on the clock whether the guard lets a closed connection's write begin.
     start(encode({"CLIENT", "NO-RESEND", "ON"}));
+    ASSERT_EQ(reply(), kOk);
   }
 
   void TearDown() override {
+    later.reset();
     release_the_store();
     const linger reset{.l_onoff = 1, .l_linger = 0};
     ::setsockopt(client.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
     client = net::Descriptor();
     EXPECT_TRUE(turn_until([&] { return !connection; }));
-    EXPECT_TRUE(next_write().take());
+    EXPECT_EQ(write_later(kKey), kGranted);
   }
 
   static Settings with_certificate(const std::string& file) {
@@ -93,24 +97,24 @@ class TlsClose : public testing::Test {
     await_arrival();
   }
 
-  // Of another connection.
-  Turn& next_write() {
-    later.emplace(backend, shared, 2);
-    later->note_arrival();
-    return *later;
+  std::string reply() {
+    std::array<char, 200> room{};
+    int count = 0;
+    EXPECT_TRUE(turn_until([&] { return (count = SSL_read(ssl.get(), room.data(), room.size())) > 0; }));
+    return {room.data(), static_cast<size_t>(std::max(count, 0))};
   }
 
-  static bool passes(Turn& turn, Bytes key) {
-    return turn.admit(true, Time::max(), [&] { return UnsettledKeys::Keys{UnsettledKeys::key_of(key)}; }) ==
-           Turn::Admission::kGranted;
+  // The rest plays another connection, which stays open.
+  void look_for_close() override { other.note_open(shared.writes.now()); }
+  Writer::Admission write_later(Bytes key) { return other.admit(later.emplace(other, std::array{key})); }
+  bool may_read() {
+    return shared.writes.admit_read(std::array{secret_hash(kKey)}, shared.writes.now(), other.owner());
   }
 
-  // Only a client that may have left makes reads wait. A slow write does not.
-  void expect_to_wait_only_for_the_key(Turn& turn) {
-    ASSERT_TRUE(turn_until([&] { return turn.take(); }));
-    EXPECT_FALSE(passes(turn, kKey));
-    EXPECT_FALSE(shared.unsettled.admit(UnsettledKeys::Keys{UnsettledKeys::key_of(kKey)}, {2, *turn.time()}));
-    EXPECT_TRUE(passes(turn, "another"));
+  void expect_a_later_write_to_get_its_own_refused() {
+    ASSERT_EQ(write_later(kKey), kGranted);
+    later.reset();
+    EXPECT_THAT(reply(), is_error("UNAVAILABLE"));
   }
 
   const support::TempDir dir;
@@ -118,56 +122,49 @@ class TlsClose : public testing::Test {
   Shared shared{with_certificate(dir.path() / "own")};
   Courier courier{loop, shared.couriers, shared.memory};
   Interpreter interpreter{shared.memory};
-  const Time caught_up_at;
+  const CaughtUp caught_up;
   Backend backend{loop, Client(), courier};
   std::optional<Connection> connection;
-  std::optional<Turn> later;
+  Writer other{shared.writes, 2, courier, this};
+  std::optional<Writer::Write> later;
   net::Descriptor client{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   const std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
   const std::unique_ptr<SSL, void (*)(SSL*)> ssl{SSL_new(context.get()), SSL_free};
 };
 
-TEST_F(TlsClose, AWriteWaitsForOneThatLiesUnreadBeforeAClose) {
+TEST_F(TlsClose, AWriteThatLiesUnreadBeforeACloseIsRefused) {
   send(encode({"SET", kKey, "old"}));
   notify_close();
-  Turn& turn = next_write();
-  ASSERT_FALSE(passes(turn, kKey));
-  expect_to_wait_only_for_the_key(turn);
+  expect_a_later_write_to_get_its_own_refused();
 }
 
-TEST_F(TlsClose, AWriteWaitsForOneThatBeganBeforeTheStall) {
-  start(encode({"SET", kKey, "old"}));
-  notify_close();
-  Turn& turn = next_write();
-  ASSERT_FALSE(turn.take());
-  expect_to_wait_only_for_the_key(turn);
-}
-
-TEST_F(TlsClose, AWriteWaitsForACloseThatHasLeftTheKernelButHoldsNoKeyYet) {
+TEST_F(TlsClose, SoIsOneThatHasLeftTheKernel) {
   send(encode({"SET", kKey, "old"}));
   notify_close();
   ASSERT_TRUE(loop.hear());
-  Turn& turn = next_write();
-  ASSERT_FALSE(passes(turn, kKey));
-  expect_to_wait_only_for_the_key(turn);
+  expect_a_later_write_to_get_its_own_refused();
 }
 
-TEST_F(TlsClose, AWriteWaitsForOneThatTakesSeveralReads) {
-  send(encode({"SET", kKey, std::string(20 * kKiB, 'x')}));
+TEST_F(TlsClose, SoIsOneWhoseCloseLiesSeveralReadsBehindIt) {
+  send(encode({"SET", kKey, "old"}) + encode({"ECHO", std::string(56 * kKiB, 'x')}));
   notify_close();
-  Turn& turn = next_write();
-  ASSERT_FALSE(turn.take());
-  expect_to_wait_only_for_the_key(turn);
+  expect_a_later_write_to_get_its_own_refused();
 }
 
-TEST_F(TlsClose, OtherInputHoldsAWriteOnlyUntilItIsRead) {
-  for (int round = 0; round < 3; ++round) {
-    send(encode({"PING"}));
-    Turn& turn = next_write();
-    ASSERT_FALSE(turn.take());
-    ASSERT_TRUE(loop.hear());
-    ASSERT_TRUE(passes(turn, kKey));
-  }
+TEST_F(TlsClose, AWriteThatBeganBeforeTheStallHoldsOnlyItsKey) {
+  start(encode({"SET", kKey, "old"}));
+  EXPECT_TRUE(may_read());
+  notify_close();
+  EXPECT_EQ(write_later("another"), kGranted);
+  EXPECT_EQ(write_later(kKey), kAtCall);
+  EXPECT_TRUE(turn_until([&] { return !may_read(); }));
+}
+
+TEST_F(TlsClose, UnreadInputHoldsNoWriteAndGetsNoneRefused) {
+  send(encode({"SET", "a", "own"}) + encode({"ECHO", std::string(56 * kKiB, 'x')}));
+  EXPECT_EQ(write_later("a"), kGranted);
+  later.reset();
+  EXPECT_THAT(reply(), testing::StartsWith(kOk));
 }
 
 TEST_F(TlsClose, AConnectionThatIsNotBeingReadHoldsOnlyItsOwnKeys) {
@@ -175,90 +172,10 @@ TEST_F(TlsClose, AConnectionThatIsNotBeingReadHoldsOnlyItsOwnKeys) {
   const std::string backlog = encode({"SET", kKey, std::string(8 * kKiB, 'x')});
   ASSERT_TRUE(turn_until([&] {
     while (write(backlog)) continue;
-    return next_write().take() &&
-           !shared.unsettled.admit(UnsettledKeys::Keys{UnsettledKeys::key_of(kKey)}, {2, loop.now()});
+    return !may_read();
   }));
-  expect_to_wait_only_for_the_key(next_write());
-}
-
-// Here the test plays the connection's thread, and each byte stands for a record.
-class TlsInput : public testing::Test {
- protected:
-  void SetUp() override {
-    std::array<int, 2> ends{};
-    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), 0);
-    socket = net::Descriptor(ends[0]);
-    client = net::Descriptor(ends[1]);
-    closes.watch(socket.get(), 1, CloseWatch::Sign::kAnyInput);
-    own.emplace(closes, socket.get(), 1);
-  }
-
-  void send() const { ASSERT_EQ(::write(client.get(), "x", 1), 1); }
-
-  void read() {
-    own->before_decrypting();
-    char record = 0;
-    ASSERT_EQ(::read(socket.get(), &record, 1), 1);
-    ++bytes;
-  }
-
-  bool has_seen(CloseWatch::Closes look) const { return closes.have_others_seen(look, 2); }
-
-  CloseWatch closes;
-  net::Descriptor socket;
-  net::Descriptor client;
-  std::optional<CloseWatch::Own> own;
-  uint64_t bytes = 0;
-};
-
-TEST_F(TlsInput, AReadDoesNotVouchForWhatCameBehindIt) {
-  send();
-  const CloseWatch::Closes before = closes.look();
-  read();
-  send();
-  const CloseWatch::Closes behind = closes.look();
-  own->note_still_open(bytes, true);
-  EXPECT_TRUE(has_seen(before));
-  EXPECT_FALSE(has_seen(behind));
-  read();
-  own->note_still_open(bytes, true);
-  EXPECT_TRUE(has_seen(behind));
-}
-
-TEST_F(TlsInput, NobodyWaitsForAClientToPause) {
-  for (int i = 0; i < 3; ++i) send();
-  const CloseWatch::Closes look = closes.look();
-  for (int i = 0; i < 3; ++i) {
-    EXPECT_FALSE(has_seen(look));
-    read();
-    own->note_still_open(bytes, false);
-    send();
-  }
-  EXPECT_TRUE(has_seen(look));
-}
-
-TEST_F(TlsInput, InputCountsAgainOnceABlindConnectionReads) {
-  send();
-  own->go_blind();
-  EXPECT_TRUE(has_seen(closes.look()));
-  read();
-  own->note_still_open(bytes, true);
-  EXPECT_FALSE(own->is_blind());
-  send();
-  EXPECT_FALSE(has_seen(closes.look()));
-}
-
-TEST_F(TlsInput, ABlindConnectionStillShowsTheEndOfItsStream) {
-  own->go_blind();
-  ::shutdown(client.get(), SHUT_WR);
-  EXPECT_FALSE(has_seen(closes.look()));
-}
-
-TEST_F(TlsInput, NobodyWaitsForAReadAfterTheCloseWasSeen) {
-  send();
-  own->forget();
-  read();
-  EXPECT_TRUE(has_seen(closes.look()));
+  EXPECT_EQ(write_later("another"), kGranted);
+  EXPECT_EQ(write_later(kKey), kAtCall);
 }
 
 }  // namespace

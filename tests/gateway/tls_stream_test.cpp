@@ -26,8 +26,7 @@ class TlsReads : public testing::Test, StreamEvents {
     std::array<int, 2> ends{};
     ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()), 0);
     client = net::Descriptor(ends[0]);
-    own.emplace(closes, ends[1], 1);
-    stream = TlsIdentity(file + ".crt", file + ".key").adopt(loop, net::Descriptor(ends[1]), *this, *own);
+    stream = TlsIdentity(file + ".crt", file + ".key").adopt(loop, net::Descriptor(ends[1]), *this);
     SSL_set_fd(ssl.get(), client.get());
   }
 
@@ -58,8 +57,6 @@ class TlsReads : public testing::Test, StreamEvents {
 
   const support::TempDir dir;
   net::Loop loop;
-  CloseWatch closes;
-  std::optional<CloseWatch::Own> own;
   std::unique_ptr<TlsStream> stream;
   net::Descriptor client;
   const std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};

@@ -195,6 +195,7 @@ Task<> dbsize(Args /*args*/, Session& session, Reply& reply) {
 
 struct Erased {
   bool any = false;
+  bool goes_on = true;
   std::string error;
   uint64_t loss_mark = UINT64_MAX;  // The lowest, of the archived keys.
 };
@@ -202,20 +203,23 @@ struct Erased {
 Task<> erase(OwnedArgs key, Session& session, Erased& erased) {
   static const Command* const kDelete = find_command("del");
   const Footprint footprint({kDelete, key.view()});
-  const tessera_result result = co_await session.channel.ask(Request::erase(key.view()[0]), &footprint);
+  Ledger::Flight flight;
+  const tessera_result result =
+      co_await session.channel.ask(Request::erase(key.view()[0]), &footprint, &flight);
   // Only a whole flush stands for one that a loss has undone, so the loss mark waits for its end.
   session.ledger.finish(footprint, {.status = result.status});
   erased.any |= outcome_of(result.status) != Outcome::kNotApplied;
   if (failed(result.status)) erased.error = error_for(result);
+  erased.goes_on &= !failed(result.status) || Channel::was_overtaken(result);
   if (result.cursor != 0) erased.loss_mark = std::min(erased.loss_mark, result.cursor);
 }
 
 Task<> erase_all(Session& session, Reply& reply) {
   Env& env = session.channel.env();
-  session.ledger.begin_flush();
+  session.ledger.begin_flush(session.rights.prefix);
   Walk walk(session, {}, Walk::Use::kWrites);
   Erased erased;
-  while (erased.error.empty() && co_await walk.next()) {
+  while (erased.goes_on && co_await walk.next()) {
     TaskGroup deletes(session.channel.env());
     for (const tessera_entry& entry : entries(walk.page())) {
       OwnedArgs key;

@@ -18,6 +18,16 @@ void Courier::send(Letter& letter, size_t number) {
   if (!submit_.armed()) submit_.soon();
 }
 
+void Courier::ring() {
+  if (is_rung_.exchange(true)) return;
+  loop_.post([this] {
+    is_rung_ = false;
+    for (const Backend::Place& place : uncalled_) {
+      if (place.is_called->exchange(false)) place.wake->soon();
+    }
+  });
+}
+
 Courier::Bag& Courier::bag_for(const Courier& other) {
   if (!send_bags_.armed()) send_bags_.at_turn_end();
   bags_.resize(all_.size());

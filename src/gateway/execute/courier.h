@@ -10,7 +10,8 @@
 
 namespace tessera::gateway {
 
-class Courier {
+// It is also its thread's bell, for the writes that wait for their round.
+class Courier final : public WriteTable::Bell {
  public:
   // Another thread may use it from send() until on_end(), so its owner must leave it alone.
   class Letter : Waiter {
@@ -45,6 +46,10 @@ class Courier {
   void send(Letter& letter, size_t number);
   bool owns(size_t number) const { return number % all_.size() == number_; }
 
+  // Until it is unlinked, it is woken when the bell has rung and it has been called.
+  void await_call(Backend::Place& place) { uncalled_.push_back(place); }
+  void ring() override;
+
  private:
   using Letters = std::vector<Letter*>;
   // What the present turn has for another thread.
@@ -64,6 +69,8 @@ class Courier {
   Backend* backend_ = nullptr;
   Account memory_;
   Backend::Place place_;
+  List<Backend::Place> uncalled_;
+  std::atomic<bool> is_rung_ = false;
   std::vector<Bag> bags_;
   std::deque<Letter*> unsubmitted_;
   Timer send_bags_{loop_, [this] { send_bags(); }};

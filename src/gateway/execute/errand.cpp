@@ -2,9 +2,9 @@
 
 namespace tessera::gateway {
 
-void Errand::send(const tessera_request& request, Backend& backend, UnsettledKeys& unsettled) {
+void Errand::send(const tessera_request& request, Backend& backend, WriteTable& table) {
   request_ = request;
-  unsettled_ = &unsettled;
+  table_ = &table;
   deadline = backend.env().now() + (request.timeout_ms * 1ms);
   batch_.leave_thread();
   backend.courier().send(*this, std::hash<Bytes>()(batch_.key()));
@@ -17,7 +17,7 @@ tessera_request Errand::request(Account& memory) {
 
 // Only the client that has left a write in doubt can settle it.
 void Errand::on_written(const tessera_result& result, Backend& writer) {
-  if (result.status == TESSERA_UNKNOWN) writer.settle(batch_.key(), *unsettled_);
+  if (result.status == TESSERA_UNKNOWN) writer.settle(batch_.key(), *table_);
   batch_.leave_thread();
 }
 

@@ -12,7 +12,7 @@ class Errand final : Courier::Letter {
   Errand(Batch& batch, gateway::Waiter& waiter) : batch_(batch), waiter_(waiter) {}
 
   // The request is the batch's, which Batch::may_travel(). The waiter gets a result, on this thread.
-  void send(const tessera_request& request, Backend& backend, UnsettledKeys& unsettled);
+  void send(const tessera_request& request, Backend& backend, WriteTable& table);
 
  private:
   tessera_request request(Account& memory) override;
@@ -21,7 +21,7 @@ class Errand final : Courier::Letter {
 
   Batch& batch_;
   gateway::Waiter& waiter_;
-  UnsettledKeys* unsettled_ = nullptr;
+  WriteTable* table_ = nullptr;
   tessera_request request_{};
 };
 

@@ -2,19 +2,26 @@
 
 #include "base/check.h"
 #include "format/own_request.h"
+#include "gateway/execute/courier.h"
+#include "gateway/secret_hash.h"
 
 namespace tessera::gateway {
 namespace {
 
-void list_keys(const Footprint& footprint, UnsettledKeys::Keys& keys) {
-  footprint.for_each_key([&](Bytes key) { keys.push_back(UnsettledKeys::key_of(key)); });
-}
+constexpr Duration kStuckAfter = 250ms;
+// Others wait for all the writes of a round.
+constexpr size_t kMostFollowers = 255;
 
-UnsettledKeys::Keys keys_of(const Footprint& footprint) {
-  UnsettledKeys::Keys keys;
-  list_keys(footprint, keys);
+using Keys = boost::container::small_vector<Bytes, 1>;
+
+// The keys that a write only reads count too, or what it writes could rest on its client's later writes.
+Keys keys_of(const Footprint& footprint) {
+  Keys keys;
+  footprint.for_each_key([&](Bytes key) { keys.push_back(key); });
   return keys;
 }
+
+std::span<const Bytes> span_of(const Keys& keys) { return {keys.data(), keys.size()}; }
 
 // What a repeat has in common with the write, besides its key.
 uint64_t name_of_commands(const Footprint& footprint) {
@@ -28,59 +35,91 @@ uint64_t name_of_commands(const Footprint& footprint) {
 
 }  // namespace
 
-Ledger::Ledger(Backend& backend, Shared& shared, uint64_t connection, Charge charge)
+Ledger::Ledger(Backend& backend, Shared& shared, uint64_t connection, Account& memory, Writer::Socket* socket)
     : backend_(backend),
-      unsettled_(shared.unsettled),
-      connection_(connection),
-      turn_(backend, shared, connection),
-      unsynced_(std::move(charge)) {}
+      table_(shared.writes),
+      writer_(table_, connection, backend.courier(), socket, Charge(memory)),
+      unsynced_(Charge(memory)) {}
 
-// The keys that it only reads are held too, or what it writes could rest on its client's later writes.
 void Ledger::begin_turn(const Footprint& footprint) {
   is_in_turn_ = true;
-  if (footprint.writes()) list_keys(footprint, keys_);
+  is_writes_turn_ = footprint.writes();
+  doubts_before_turn_ = table_.doubts();
+}
+
+void Ledger::take_place(const Footprint& footprint) {
+  if (next_) return;
+  next_ = std::make_shared<Writer::Write>(writer_, span_of(keys_of(footprint)));
+  writer_.enter(*next_);
+  reads_since_ = backend_.env().now();
+}
+
+void Ledger::yield_if_stuck() {
+  if (next_ && reads_since_ && backend_.env().now() >= *reads_since_ + kStuckAfter)
+    table_.yield_all_but(next_->entry, awaited_);
+}
+
+Ledger::Flight Ledger::follow() {
+  leader_ = next_;
+  return std::exchange(next_, nullptr);
 }
 
 // After a loss some writes are refused, each by itself.
-bool Ledger::may_share_turn() {
-  return is_writes_turn() && !unsynced_.has_told() && !turn_.hold() && turn_.take() && turn_.covers_input();
-}
-
-void Ledger::set_keys(const Footprint& footprint) {
-  keys_.clear();
-  list_keys(footprint, keys_);
-  turn_.change_keys(keys_);
-}
-
-void Ledger::follow(Flight& flight, const Footprint& footprint) {
-  flight.footprint_ = &footprint;
-  flight.turn_ = turn_.time() ? *turn_.time() : backend_.env().now();
-  flights_.push_back(flight);
-  ++followed_keys_;
-}
+bool Ledger::may_share_turn() const { return is_writes_turn_ && !unsynced_.has_told() && !next_; }
 
 void Ledger::end_turn() {
-  if (turn_.hold()) doubt_writes_in_flight(turn_.hold()->terms().bars_reads ? Doubt::kLeft : Doubt::kSlow);
-  turn_.end();
+  leave_place();
   flush_.reset();
-  is_in_turn_ = false;
-  followed_keys_ = 0;
-  keys_.clear();
-  if (keys_.capacity() > TESSERA_MAX_TRANSACTION_KEYS) keys_.shrink_to_fit();
+  is_in_turn_ = is_writes_turn_ = false;
 }
 
-Ledger::Admission Ledger::admit(const Footprint& footprint, Time first_tried_at) {
+// A write that had arrived when the one before it entered the same key could have entered with that, and so
+// shares its entry. A pipeline on a busy key would otherwise get one write into each round.
+Ledger::Flight Ledger::join_or_make(std::span<const Bytes> keys) {
+  Flight leader = leader_.lock();
+  if (leader && keys.size() == 1 && leader->entry.key(0) == keys[0] && command_end_ <= leaders_input_ &&
+      followers_++ < kMostFollowers)
+    return leader;
+  leader_.reset();
+  leaders_input_ = received_bytes_;
+  followers_ = 0;
+  return std::make_shared<Writer::Write>(writer_, keys);
+}
+
+Ledger::Admission Ledger::admit(const Footprint& footprint, bool is_retry, Flight* own) {
   if (const std::optional<Bytes> key = footprint.first_written_key()) last_written_ = *key;
-  return turn_.admit(footprint.writes(), first_tried_at, [&] { return keys_of(footprint); });
+  if (!footprint.writes())
+    return table_.bars_any_read() ? admit_read(span_of(keys_of(footprint)), is_retry) : Admission::kGranted;
+  Flight& flight = own != nullptr ? *own : next_;
+  if (!flight) flight = join_or_make(span_of(keys_of(footprint)));
+  reads_since_.reset();
+  const Admission admission = writer_.admit(*flight);
+  // Its resend may have got UNKNOWN before it had entered, and the client may have read its keys since.
+  const bool is_missed = own == nullptr && writer_.is_closed() && writer_.owner().may_be_resent &&
+                         table_.doubts() != doubts_before_turn_;
+  return admission == Admission::kGranted && is_missed ? Admission::kOvertaken : admission;
 }
 
-Ledger::Admission Ledger::admit(const tessera_request& read, Time first_tried_at) {
-  if (read.op == TESSERA_SCAN && flush_) return turn_.admit_flush();
+Ledger::Admission Ledger::admit(const tessera_request& read, bool is_retry) {
+  // The walk of a flush must find the keys that earlier writes may yet store.
+  if (read.op == TESSERA_SCAN && flush_ && read.cursor == 0)
+    return flush_->follows_a_write() ? Admission::kLater : Admission::kGranted;
   const bool is_on_channel = read.op == TESSERA_SUBSCRIBE || read.op == TESSERA_SUBSCRIBERS;
   if (read.op == TESSERA_SCAN || read.op == TESSERA_SYNC || is_on_channel) return Admission::kGranted;
   TESSERA_CHECK(read.op == TESSERA_GET || read.op == TESSERA_MARK, "a write came without its footprint");
-  return turn_.admit(false, first_tried_at,
-                     [&] { return UnsettledKeys::Keys{UnsettledKeys::key_of(view_of(read.key))}; });
+  return table_.bars_any_read() ? admit_read(std::array{view_of(read.key)}, is_retry) : Admission::kGranted;
+}
+
+// It waits only for what had entered before it came, or a long pipeline could shut it out. The reads of a
+// write came with that.
+Ledger::Admission Ledger::admit_read(std::span<const Bytes> keys, bool is_retry) {
+  if (!is_retry || !read_came_at_) read_came_at_ = table_.now();
+  boost::container::small_vector<WriteTable::Hash, 1> hashes;
+  for (const Bytes key : keys) hashes.push_back(secret_hash(key));
+  const WriteTable::Tick came_at = next_ && reads_since_ ? next_->entry.tick() : *read_came_at_;
+  if (!table_.admit_read({hashes.data(), hashes.size()}, came_at, writer_.owner())) return Admission::kLater;
+  read_came_at_.reset();
+  return Admission::kGranted;
 }
 
 void Ledger::finish(const Footprint& footprint, const Ending& ending) {
@@ -92,8 +131,8 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
   if (ending.status == TESSERA_UNKNOWN) {
     forget_settled_keys();
     footprint.for_each_written_key([&](Bytes key) {
-      backend_.settle(key, unsettled_);
-      unsettled_keys_.insert(UnsettledKeys::key_of(key));
+      backend_.settle(key, table_);
+      unsettled_keys_.insert(secret_hash(key));
     });
   }
   if (!footprint.is_independent()) return note_unsynced(footprint, ending.loss_mark);
@@ -125,36 +164,13 @@ bool Ledger::has_unsettled_write() {
 }
 
 void Ledger::forget_settled_keys() {
-  while (!unsettled_keys_.empty() && !unsettled_.is_settling(*unsettled_keys_.begin()))
+  while (!unsettled_keys_.empty() && !table_.is_held(*unsettled_keys_.begin()))
     unsettled_keys_.erase(unsettled_keys_.begin());
 }
 
-void Ledger::doubt_writes(Doubt doubt, Time arrived_by) {
-  doubt_writes_in_flight(doubt, arrived_by);
-  if (keys_.empty()) return;
-  if (doubt == Doubt::kLeft) turn_.take_by(arrived_by);
-  // Any flush is slow.
-  if (!turn_.time() || (doubt == Doubt::kSlow && flush_)) return;
-  turn_.doubt(turn_.hold(), *turn_.time(), doubt, [this] { return keys_; });
-  turn_.hold()->release_first(followed_keys_);
-}
-
-void Ledger::doubt_writes_in_flight(Doubt doubt, Time arrived_by) {
-  for (Flight& flight : flights_) {
-    turn_.doubt(flight.hold_, std::min(flight.turn_, arrived_by), doubt,
-                [&] { return keys_of(*flight.footprint_); });
-  }
-}
-
-void Ledger::begin_flush() {
-  keys_ = {UnsettledKeys::kEveryKey};
-  turn_.take();
-  flush_.emplace(unsettled_, connection_, UnsettledKeys::Keys{UnsettledKeys::kFlushes},
-                 UnsettledKeys::Terms{.since = backend_.env().now()});
-}
-
-bool Ledger::have_earlier_flushes_ended() const {
-  return unsettled_.admit({&UnsettledKeys::kFlushes, 1}, {connection_, flush_->terms().since});
+void Ledger::begin_flush(Bytes prefix) {
+  is_writes_turn_ = true;
+  flush_.emplace(table_, writer_.owner(), prefix);
 }
 
 bool Ledger::may_repeat_in_vain(const Footprint& footprint) const {

@@ -15,6 +15,8 @@ constexpr size_t kFewestSteps = 6;
 constexpr size_t kStepsOfSeveralKeys = 3;
 // More reads in a row than this, or writes of one key, are quick enough by themselves.
 constexpr size_t kLongestStep = 8;
+// A run has half of a client's shortest timeout to prepare, or on a slow link so many round trips.
+constexpr int kRoundTripsToPrepare = 32;
 
 // Many pipelines of single writes share their round trips as a run does, at half its cost. So a command joins
 // a run only if its size, with that of a write's fixed work, times the pipelines of its thread is within
@@ -154,20 +156,18 @@ bool Run::submit() {
   // Keys with equal hashes were counted as one.
   if (run.batch.key_count() == 1 || run.batch.key_count() > TESSERA_MAX_TRANSACTION_KEYS) return false;
   // It gives up before its client could have done so, and leaves the first command time to go by itself.
-  const Duration to_prepare = std::min(session_.ledger.patience(), session_.channel.slow_failure() / 2);
+  const Duration patience =
+      std::max(kShortestTimeout / 2, kRoundTripsToPrepare * session_.channel.backend().best_round_trip());
+  const Duration to_prepare = std::min(patience, session_.channel.slow_failure() / 2);
   tessera_request request = make_brief(run.batch.request(), std::max<int64_t>(to_prepare / 1ms, 1));
   run.began = session_.channel.env().now();
-  if (!session_.channel.offer(request, *this, run.batch.footprint())) {
-    session_.ledger.keep_turn_for(Footprint(run.commands[0]));
-    return false;
-  }
-  session_.ledger.share_turn(footprint);
-  return true;
+  return session_.channel.offer(request, *this, run.batch.footprint(), run.flight);
 }
 
 void Run::on_result(const tessera_result& result) {
   Attempt& run = *attempt_;
   run.batch.finish(result);
+  run.flight.reset();
   run.message = result.message;
   run.result = {.status = run.batch.status(), .message = run.message.c_str()};
   const Time now = session_.channel.env().now();
@@ -182,7 +182,6 @@ std::optional<Run::Answered> Run::end() {
     answer_as_unknown();
   } else if (failed(run.result->status) || run.batch.repeated()) {
     session_.channel.shed_if_slow(run.began);
-    session_.ledger.keep_turn_for(Footprint(run.commands[0]));
     take_back();
     return Answered{};
   } else {

@@ -1,12 +1,13 @@
 // Pipelined commands that have arrived together, and commit as the body of an EXEC would. What takes effect
 // at one instant is in order, so they share the round trips that each write would otherwise take by itself.
 //
-// They stay in the connection's input meanwhile, and share the turn of the first. If the store refuses them,
-// none has begun, and each takes the usual way when its own turn comes. See journal/gateway-runs.md.
+// They stay in the connection's input meanwhile, and enter their keys as one write. If the store refuses
+// them, none has begun, and each takes the usual way when its own turn comes. See journal/gateway-runs.md.
 #pragma once
 
 #include "gateway/execute/backend.h"
 #include "gateway/execute/batch.h"
+#include "gateway/execute/ledger.h"
 #include "gateway/resp/parser.h"
 
 namespace tessera::gateway {
@@ -49,6 +50,7 @@ class Run final : Waiter {
     size_t guarded_writes = 0;
     size_t steps = 0;  // How many writes' time they would take without it.
     Batch batch;
+    Ledger::Flight flight;
     Time began;
     std::optional<tessera_result> result;  // Only its status and its message.
     std::string message;

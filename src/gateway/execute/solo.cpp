@@ -21,11 +21,11 @@ Task<> Solo::run(Batch& batch, Session& session) {
 
 bool Solo::advance() {
   const bool weighs = batch_.writes() && batch_.key_count() > 1;
-  if (weighs) session_.ledger.take_place();
   if (has_finished_ || in_flight_ || !weighings_.empty()) return has_finished_ && weighings_.empty();
   if (batch_.key_count() == 0) {
     finish({});
   } else if (weighs) {
+    session_.ledger.take_place(batch_.footprint());
     weigh();
   } else {
     submit();
@@ -95,6 +95,7 @@ void Solo::on_result(const tessera_result& result) {
 void Solo::finish(const tessera_result& result) {
   has_finished_ = true;
   batch_.finish(result);
+  session_.ledger.leave_place();
   if (batch_.lacked_memory()) session_.channel.observe_shortage();
 }
 

@@ -5,6 +5,7 @@
 
 #include "gateway/execute/backend.h"
 #include "gateway/execute/batch.h"
+#include "gateway/secret_hash.h"
 
 namespace tessera::gateway {
 
@@ -24,11 +25,11 @@ class Solo final : Waiter {
   // A write of several keys gets them first, a few at a time. That tells how large their values are, and a
   // key that does not answer then holds up no transaction on the others.
   struct Weighing final : Waiter {
-    Weighing(Solo& of, Bytes name) : owner(of), key(UnsettledKeys::key_of(name)) {}
+    Weighing(Solo& of, Bytes name) : owner(of), key(secret_hash(name)) {}
     void on_result(const tessera_result& result) override { owner.on_weighed(*this, result); }
 
     Solo& owner;
-    const UnsettledKeys::Key key;
+    const WriteTable::Hash key;
   };
 
   Duration time_left() const;

@@ -109,8 +109,11 @@ bool Window::start_key_by_key(const Command& command, Args args) {
       std::ranges::none_of(queue_, [](const auto& each) { return each->last; }))
     next_arg_ = args.size() - stride;
   for (; next_arg_ < args.size(); next_arg_ += stride) {
-    if (!has_room() || !start_key(command, args.from(next_arg_, stride), next_arg_ + stride == args.size()))
+    if (!has_room()) {
+      session_.ledger.leave_place();  // Its client may never read the replies that take the room.
       return false;
+    }
+    if (!start_key(command, args.from(next_arg_, stride), next_arg_ + stride == args.size())) return false;
   }
   next_arg_ = 0;
   return true;
@@ -143,7 +146,7 @@ bool Window::start_key(const Command& command, Args args, bool last) {
     return false;
   }
   if (leader != nullptr) leader->follower = operation.get();
-  if (footprint.writes()) session_.ledger.follow(operation->flight, footprint);
+  if (footprint.writes()) operation->flight = session_.ledger.follow();
   operation->reply_bytes = 0;
   writes_ += next_arg_ == 0 && operation->batch.is_guarded() ? 1 : 0;
   command_bytes_ += operation->args.bytes();
@@ -194,7 +197,7 @@ void Window::finish(Operation& operation, const tessera_result& result, size_t r
   if (operation.batch.writes()) {
     if (running_ == 1 && !failed(result.status))
       session_.shared.runs.note_single_write(session_.channel.env().now() - operation.submitted_at);
-    operation.flight.end();
+    operation.flight.reset();
   }
   operation.done = true;
   --running_;

@@ -8,12 +8,14 @@
 #include "gateway/blocking/commands.h"
 #include "gateway/command/command_list.h"
 #include "gateway/guard/uptake.h"
+#include "gateway/secret_hash.h"
 
 namespace tessera::gateway {
 namespace {
 
 // The start of a long word tells it from others well enough, unless a mistake would apply a write twice.
-constexpr size_t kHashedBytes = 256;
+// A key counts whole, because its end may be all that tells one user's from another's.
+constexpr size_t kHashedBytes = TESSERA_MAX_KEY_BYTES;
 // A connection that is never idle has one endless pipeline. This leaves room for its latest writes.
 constexpr size_t kMaxReceivedWrites = kMaxTrailWrites / 16 * 15;
 
@@ -26,7 +28,7 @@ void Fingerprint::add(const Call& call) {
   accumulates |= call.command->accumulates(call.args);
   const auto mix = [this](Bytes word) {
     const Bytes hashed = accumulates ? word : word.substr(0, kHashedBytes);
-    hash = std::rotl(hash, 7) * 31 + std::hash<Bytes>()(hashed) + word.size();
+    hash = std::rotl(hash, 7) * 31 + secret_hash(hashed) + word.size();
   };
   mix(call.command->name);
   for (size_t i = 0; i < call.args.size(); ++i) mix(call.args[i]);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A user with a prefix cannot make another user's writes fail.
 
 There is no fault. The user `shop` increments a key of its own, whose std::hash is that of a key of the user

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Once a client has timed out and closed its connection, its other saves do not undo what it stores next.
 
 The game closes as ioredis's disconnect() does: it ends its sending, and drops what still comes. It has

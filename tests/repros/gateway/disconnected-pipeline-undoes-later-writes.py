@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Once a client has closed its connection, the rest of its pipeline does not undo what it stores next.
 
 There is no fault. A game saves 3,000 inventories of 5 KB in one pipeline of bare SETs, which the gateway has

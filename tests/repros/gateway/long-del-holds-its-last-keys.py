@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A write of a healthy key succeeds, although another client's long DEL has yet to reach that key.
 
 The DEL goes key by key and outlasts the gateway's timeout, so a SET of its last key gets UNAVAILABLE. In the
@@ -21,7 +20,7 @@ with Cluster(memory="256MiB", silence_ms=3000) as cluster:
     until(lambda: game("SET", KEYS[0], "over") == "OK", 10, "the first key is stored")
     cleaner.socket.sendall(encode("DEL", *KEYS))
     until(lambda: game("GET", KEYS[0]) is None, 30, "the DEL has begun")
-    time.sleep(0.2)  # Only a write that is slow holds its keys.
+    time.sleep(0.2)
     reply = game("SET", "another" if CONTROL else KEYS[-1], "new")
     cleaner.socket.settimeout(120)
     if (count := cleaner.read()) not in (1, 2):

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """Once a client has closed its connection, the rest of its pipelined scripts do not run, and others are
 served.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A flush by a user with a prefix holds up no write of a key outside that prefix.
 
 There is no fault. The user `cache` clears its keys with FLUSHDB, as django's cache.clear() does, and its

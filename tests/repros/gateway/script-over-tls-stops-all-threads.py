@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A slow script holds up only the connections of its own thread, with TLS as without.
 
 There is no fault. A read-only analyst pipelines four EVAL_RO of a second each, on a gateway of four threads.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A closed connection's write lands before its client's next one, although the client gives up on that too.
 
 Both threads are busy with scripts, and the two APPENDs are sent and given up 1 ms apart. In the control
