@@ -40,7 +40,7 @@ So the write in doubt looks for its mark in the newest record, before it plans a
 The same step serves a blocking pop. An id for each pop would make a queue busy at under five pops a second. A **trace** is a mark with no id, and a client replaces its own earlier one, so a queue has one for each gateway thread that has popped lately.
 Only a trace that is found counts. One that is missing leaves the write unknown, as before, so no answer rests on how long traces last.
 
-The gateway's timeout of 2 s is shorter than some failovers. A write that would lose an element or a message therefore stays in doubt for up to 10 s more. Giving such writes a longer timeout from the start would also have slowed every refusal during an outage.
+The gateway's timeout of 2 s is shorter than some failovers. A write that would lose an element or a message therefore stays in doubt for up to 10 s more, and the messages behind it get as long. Giving such writes a longer timeout from the start would also have slowed every refusal during an outage.
 
 ## Another write with a used id
 
@@ -51,6 +51,7 @@ Conditions and reads are left out of the digest, since a retry may have read ane
 ## Keys in another order
 
 Storing the id in every key would fill a shared key's list, and break the rules of the archive. So only the first key stores it, and every lock, intent and check looks. Two sendings hold the same keys, so the later one sees the id of the earlier.
+At first any other write with the id barred a transaction from all its keys. A test showed that this refused an order's delivery which only read the purse that the order had debited. So in a key that is only read, only an equal write counts.
 A decline holds no key. It is stored first, then waits for an intent that is already there, and only then looks at the other keys.
 
 ## Where it meets other things
@@ -84,5 +85,6 @@ This is the CPU time of one gateway thread for a pipelined command, in µs, in t
 ## What is left
 
 - Two different functions with one id on the same keys count as equal. So does any write with an id that 0.5.0 has stored on its first key.
+- The gateway digests words and the library digests requests, so a repeat by the other way is told that its id is spent.
 - A program of 0.5.0 still looks only at its first key.
 - A reply, an element or a message is lost if the gateway or its client dies just then, or if the outage outlasts the wait. Only a stored reply would mend that.

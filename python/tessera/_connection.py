@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from . import _abi, _requests
+from . import _abi
 from ._requests import end_of, share_a_key
 from ._results import Error, Status, error_of
 
@@ -108,16 +108,6 @@ class Connection:
             deadline = time.monotonic() + timeout
             self._await_interrupted_writes(requests, deadline)
             timeout = deadline - time.monotonic()
-        if (
-            self._owed
-            and requests
-            and requests[0].op == _abi.COUNTER_GET
-            and requests[0].keys[0] in self._owed
-        ):
-            # Otherwise the next addition would complete what this read has shown to be missing.
-            _, unpaid = self.run([_requests.request(_abi.COUNTER_ADD, requests[0].keys[0])], bool, timeout)
-            if unpaid:
-                return {}, [Error(Status.UNAVAILABLE, f"an interrupted addition is still open: {unpaid[0]}")]
         # Tags never repeat, so the late results of a call that Ctrl-C ended can be told apart.
         first_tag, count = self._next_tag, len(requests)
         self._next_tag += count
@@ -201,7 +191,13 @@ class Connection:
         if request.request_id_size and time.monotonic() - request.asked_at > _LONGEST_WAIT_WITH_ID_S:
             return error_of(Status.UNAVAILABLE, _TOO_OLD)
         request.timeout_ms = min(math.ceil(seconds_left * 1000), 2**32 - 1)
+        # A read hands what is owed to the library, which completes it first.
+        is_read = request.op == _abi.COUNTER_GET
+        if is_read:
+            request.delta, request.with_values = self._owed.pop(request.keys[0], 0), _abi.OWN_MARK
         status = self._library.tessera_submit(self._handle, request)
+        if is_read and status and request.delta:
+            self._owed[request.keys[0]] = request.delta
         return error_of(status, self._library.tessera_last_error(self._handle)) if status else None
 
 

@@ -135,7 +135,8 @@ def test_asyncio_goes_on_while_the_servers_are_silent(own_cluster: Path) -> None
     asyncio.run(main())
 
 
-def test_the_next_addition_completes_a_cancelled_one(own_cluster: Path) -> None:
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_the_next_call_completes_a_cancelled_addition(own_cluster: Path, reads_first: bool) -> None:
     async def play() -> None:
         async with AsyncClient(own_cluster / "cluster.toml") as client:
             await client.put("the client", "is open")
@@ -143,6 +144,7 @@ def test_the_next_addition_completes_a_cancelled_one(own_cluster: Path) -> None:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(client.add_to_counter("kills", 5, timeout=1), 0.01)
                 await client.flush()
+            assert not reads_first or await client.get_counter("kills") == 5
             await client.add_to_counter("kills", 1)
             assert await client.get_counter("kills") == 6
 

@@ -21,7 +21,8 @@ struct IdUse {
   RequestId stored;
 };
 
-// Who has spent the request's id, going by one key's list.
-IdUse find_use(Bytes ids, const Submission& request);
+// Who has left `id` in one key's list, which is the request's id or its declined form. Another write's does
+// not count in a key that the request only reads, since each key has its own ids.
+IdUse find_use(Bytes ids, RequestId id, const Submission& request);
 
 }  // namespace tessera

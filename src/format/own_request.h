@@ -6,6 +6,7 @@
 //   `reserved_type`
 // - a request that ends as TESSERA_INVALID declines its request id
 // - a put's `delta` is its value's type
+// - a counter's read takes over an unknown addition of `delta`, which the Python package has kept
 // - a transaction with a `delta` is brief, and has so many ms to prepare (client/transaction/brief.h)
 // - the empty key of a sync of all shards is a key like any other
 // - a scan with values gives the heads, and its result's `value` has a byte for each entry's type
@@ -13,6 +14,8 @@
 // tessera_reserved_archives() says whether a key is archived, as far as a client without an I/O thread has
 // heard.
 #pragma once
+
+#include <chrono>
 
 #include "format/hidden_key.h"
 
@@ -39,6 +42,8 @@ constexpr tessera_request make_brief(tessera_request transaction, int64_t prepar
 // The caller would lose something if the write ended as unknown. So that leaves a trace (format/id_list.h) if
 // it has no request id, and outwaits a failover that finds it in doubt.
 constexpr uint32_t kAwaitsItsFate = 1 << 8;
+// How long it may wait past its deadline. A shard serves again within this time.
+constexpr std::chrono::seconds kWaitForFate{10};
 // With TESSERA_KEEP: the update is applied and spends its id, though the key keeps its value and its version.
 constexpr uint32_t kSpendsItsId = 1 << 9;
 

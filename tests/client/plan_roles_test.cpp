@@ -141,7 +141,7 @@ TEST(Plan, ARestoreIntoLessRoomKeepsTheIdsAndDropsTheirNotes) {
     small.run(TESSERA_PUT, "new", id);
     EXPECT_TRUE(small.outcome().repeated) << id;
   }
-  small.add(Role::kLook, attempt(), TESSERA_GET, "", 1).is_first_key = false;
+  small.add(Role::kLook, attempt(), TESSERA_GET, "", 1).key_use = KeyUse::kWritten;
   EXPECT_THAT(small.run(), ElementsAre(TESSERA_SPENT)) << "nothing shows that it is the same write";
 }
 

@@ -109,6 +109,10 @@ TEST_F(OnceOnCluster, TellsARepeatInAnyOrderFromAnotherWrite) {
   EXPECT_EQ(exec("trade", {"GET cy", "incrby bo 60", "DECRBY ann 60"}), kRepeated);
   EXPECT_THAT(exec("trade", {"DECRBY bo 60", "INCRBY ann 60"}), is_spent);
   EXPECT_THAT(redis("ONCE trade DECRBY ann 60"), is_spent);
+  EXPECT_THAT(exec("trade", {"INCR di", "INCR ann"}), is_spent);
+  EXPECT_EQ(redis("ONCE trade SETNX bo 1"), ":0\r\n");
+  EXPECT_THAT(exec("trade", {"INCR di", "GET ann", "GET bo"}), testing::StartsWith("*3\r\n:1\r\n"))
+      << "a key that is only read keeps its ids to itself";
   EXPECT_EQ(exec("reset", {"SET cy 1", "INCR cy"}), "*2\r\n+OK\r\n:2\r\n");
   EXPECT_THAT(exec("reset", {"INCR cy", "SET cy 1"}), is_spent);
   EXPECT_EQ(redis("ONCE pair MSET a 1 b 2"), "+OK\r\n");

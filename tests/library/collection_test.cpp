@@ -58,7 +58,8 @@ TEST_P(Collections, RefuseBadWordsAndOtherTypes) {
 TEST_P(Collections, TakeIdsConditionsAndExpiries) {
   const CollectionCommand push("rpush", "queue", "job");
   const Answer first = client.call(push.request().request_id("order").expire_after(1h));
-  const CollectionAnswer second(client.call(push.request().request_id("order").expire_after(1h)));
+  const CollectionAnswer second(
+      client.call(CollectionCommand("RPUSH", "queue", "job").request().request_id("order").expire_after(1h)));
   EXPECT_TRUE(second.repeated && second.reply.kind == TESSERA_NULL);
   EXPECT_THAT(client.call(push.request().if_version(first.version)), is_ok());
   EXPECT_THAT(client.call(push.request().if_version(first.version)), ended(TESSERA_CONFLICT));

@@ -11,7 +11,7 @@ void Transaction::give_id(Submission& write, size_t index) const {
   write.has_id = true;
   write.id = request_->id;
   write.digest = request_->digest;
-  write.is_first_key = index == 0;
+  write.key_use = index == 0 ? KeyUse::kFirst : steps_[index].reads() ? KeyUse::kRead : KeyUse::kWritten;
   // The key may have forgotten the id since the transaction began, however young this write is.
   write.asked_at = TESSERA_MUTANT(each_write_is_young) ? host_.env.now() : request_->asked_at;
   write.asked_ms = TESSERA_MUTANT(each_write_is_young) ? 0 : request_->asked_ms;
@@ -28,7 +28,7 @@ bool Transaction::is_repeat(const Readings& readings) const {
   const Time now = host_.env.now();
   const std::optional<ClusterTime> time = host_.cluster.time().at(now, now);
   for (size_t index = 0; index < steps_.size() && time; ++index) {
-    const IdUse use = find_use(readings[index].request_ids, *write_of_step(index));
+    const IdUse use = find_use(readings[index].request_ids, request_->id, *write_of_step(index));
     if (use.by == IdUse::By::kEqualWrite && int64_t{use.stored.forget_at_s} * 1000 > time->latest_ms)
       return true;
   }

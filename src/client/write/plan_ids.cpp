@@ -16,7 +16,7 @@ constexpr Duration kTraceLasts = 1min;
 
 // Returns the answer, if the request's id has been spent.
 std::optional<Cause> Planner::answer_by_id(const Submission& request) {
-  const IdUse use = find_use(ids(), request);
+  const IdUse use = find_use(ids(), request.id, request);
   if (use.by == IdUse::By::kNobody) return std::nullopt;
   if (use.by == IdUse::By::kOtherWrite && !TESSERA_MUTANT(any_write_is_a_repeat)) return kSpent;
   outcome().repeated = true;
@@ -31,7 +31,7 @@ std::optional<Cause> Planner::answer_by_id(const Submission& request) {
 }
 
 bool Planner::was_declined(const Submission& request) const {
-  return request.has_id && has_id(ids(), declined(request.id));
+  return find_use(ids(), declined(request.id), request).by != IdUse::By::kNobody;
 }
 
 // A transaction's is that of its attempt, which a later write of the attempt can then look for.

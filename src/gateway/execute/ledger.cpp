@@ -126,7 +126,8 @@ void Ledger::finish(const Footprint& footprint, const Ending& ending) {
   // Its other keys may be outside the archive although this one is in it, or the other way round.
   if (ending.changed_key) last_written_ = *ending.changed_key;
   // The keys that change together are all archived, or none is.
-  if (const std::optional<Bytes> first = footprint.first_written_key(); first && ending.status == TESSERA_OK)
+  const bool is_done = ending.status == TESSERA_OK || ending.status == TESSERA_SPENT;
+  if (const std::optional<Bytes> first = footprint.first_written_key(); first && is_done)
     unarchived_.note_write(ending.changed_key.value_or(*first));
   if (ending.status == TESSERA_UNKNOWN) {
     forget_settled_keys();

@@ -1,5 +1,6 @@
 #include "gateway/pubsub/outbox.h"
 
+#include "format/own_request.h"
 #include "format/ring.h"
 #include "gateway/session.h"
 
@@ -19,9 +20,9 @@ bool Outbox::has_room() const {
          (letters_.size() < kMostLetters && held_bytes_ < kMostBytes && !session_.memory.is_short());
 }
 
-void Outbox::add(Post post) {
+void Outbox::add(Post post, Duration grace) {
   held_bytes_ += post.held_bytes();
-  const Time deadline = backend_.env().now() + session_.shared.settings.timeout();
+  const Time deadline = backend_.env().now() + session_.shared.settings.timeout() + grace;
   Letter& letter = letters_.emplace_back(*this, std::move(post), deadline);
   if (!session_.ledger.has_unsettled_write())
     return backend_.courier().send(letter, ring_of(letter.post.channel));
@@ -35,7 +36,8 @@ void Outbox::add(std::vector<Post> posts, std::string replies) {
   batch_letters_ = posts.size();
   batch_replies_ = std::move(replies);
   held_bytes_ += batch_replies_.capacity();
-  for (Post& post : posts) add(std::move(post));
+  // Nobody can send these again, so they outwait a failover.
+  for (Post& post : posts) add(std::move(post), kWaitForFate);
 }
 
 void Outbox::retire() {

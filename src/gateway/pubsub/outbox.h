@@ -21,7 +21,7 @@ class Outbox {
   size_t held_bytes() const { return held_bytes_; }
 
   // Of a PUBLISH by itself.
-  void add(Post post);
+  void add(Post post, Duration grace = {});
   // Of a batch that has ended. If a message fails, an error takes the place of the replies.
   void add(std::vector<Post> posts, std::string replies);
   // Moves the replies that are due to the output. Call it after each wake.
