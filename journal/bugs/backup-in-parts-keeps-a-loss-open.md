@@ -8,4 +8,4 @@
 
 **Fix.** The first part [judges for all](../restores-copy-pages.md#judging-a-backup). For files that exist already, `--check` and the restore name such keys. The restore replaces no value with one, and ends the loss before it fails.
 
-**Tests.** The script of this name, `PagesInParts.ThatAreLostFailTheBackup` and `Pages.ThatAFileLacksAreNamedAndReplaceNothing`.
+**Tests.** The script of this name, `PagesInParts.ThatAreLostFailTheBackup` and `Pages.ThatAFileLacksAreNamedAndReplaceNothing`. The script passes `--allow-torn`, since its pipelined pushes are transactions.

@@ -40,23 +40,17 @@ struct Note {
 bool Checks::is_due(Bytes name, Bytes head, uint64_t loss) const {
   if (TESSERA_MUTANT(pushes_pass_a_lost_page)) return false;
   if (host_.shard_with_old_view(name) != nullptr) return collection::is_paged(head);
-  if (loss == 0 && !host_.has_missed_pages() && host_.cluster.trouble() == 0) return false;
+  const uint64_t trouble = host_.trouble(name);
+  if (loss == 0 && !host_.has_missed_pages() && trouble == 0) return false;
   const std::optional<PagedHead> paged = PagedHead::in(head);
   return paged && (paged->checked_loss != loss || host_.missed_page_of(*paged) ||
-                   !std::ranges::all_of(paged->levels, std::bind_front(&Checks::is_clear, this)));
+                   !std::ranges::all_of(paged->levels, std::bind_front(&Checks::is_clear, this, trouble)));
 }
 
-bool Checks::is_clear(const Level& level) const {
-  const uint64_t trouble = host_.cluster.trouble();
-  return trouble == 0 || (trouble == found_in_ && found_.contains({level.id.low, level.id.high})) ||
-         TESSERA_MUTANT(pushes_await_the_acceptance);
-}
-
-// `trouble` is from before its pages were read.
-void Checks::note_found(Word level, uint64_t trouble) {
-  if (trouble == 0 || trouble != host_.cluster.trouble()) return;
-  if (std::exchange(found_in_, trouble) != trouble || found_.size() >= kMostFoundLevels) found_.clear();
-  found_.emplace(level.low, level.high);
+bool Checks::is_clear(uint64_t trouble, const Level& level) const {
+  if (trouble == 0 || TESSERA_MUTANT(pushes_await_the_acceptance)) return true;
+  const auto found = found_in_.find({level.id.low, level.id.high});
+  return found != found_in_.end() && found->second == trouble;
 }
 
 // A view that this client has heard of may tell of a loss.
@@ -88,23 +82,25 @@ Task<> Checks::run(std::string name, uint64_t loss, std::shared_ptr<Check> check
 // It reads the head again after each step, since a merge may still replace levels.
 Task<Cause> Checks::check_head(Bytes name, uint64_t loss) {
   Note note{loss};
+  co_await host_.redial(name);
   for (Cause last;;) {
     if (!co_await await_view(name)) co_return kNoPagesInTime;
     const Reading found = co_await host_.read(name, host_.usual_deadline());
     const std::optional<PagedHead> head = paged_head_in(found);
     if (found.cause.status != TESSERA_OK || !head) co_return Cause{found.cause.status, found.cause.message};
+    const uint64_t trouble = host_.trouble(name);
     const auto unread = std::ranges::find_if(head->levels, [&](const Level& level) {
-      return !is_clear(level) || (head->checked_loss != loss && !note.covers(level));
+      return !is_clear(trouble, level) || (head->checked_loss != loss && !note.covers(level));
     });
     if (const std::optional<collection::PageId> missed = host_.missed_page_of(*head)) {
       if (last.status == TESSERA_LOST) co_return last;
       last = co_await read_pages(name, missed->level, missed->number, missed->number + 1);
     } else if (unread != head->levels.end()) {
-      const uint64_t trouble = host_.cluster.trouble();
       last = co_await read_pages(name, unread->id, 0, unread->pages);
       if (last.status == TESSERA_OK) {
         note.sound.push_back(unread->id);
-        note_found(unread->id, trouble);
+        if (found_in_.size() >= kMostFoundLevels) found_in_.clear();
+        if (trouble != 0) found_in_[{unread->id.low, unread->id.high}] = trouble;
       }
     } else if (head->checked_loss == loss) {
       co_return Cause{};

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "client/pages/host.h"
 
@@ -28,9 +27,8 @@ class Checks {
     std::optional<Cause> result;
   };
 
-  // Whether its pages have been found since the present trouble began, if there is any.
-  bool is_clear(const collection::Level& level) const;
-  void note_found(Word level, uint64_t trouble);
+  // Whether its pages have been found during that trouble, if there is any. See PageHost::trouble().
+  bool is_clear(uint64_t trouble, const collection::Level& level) const;
   Task<bool> await_view(Bytes name);
   Task<> run(std::string name, uint64_t loss, std::shared_ptr<Check> check);
   Task<Cause> check_head(Bytes name, uint64_t loss);
@@ -38,8 +36,7 @@ class Checks {
 
   PageHost& host_;
   std::map<std::string, std::shared_ptr<Check>> running_;
-  uint64_t found_in_ = 0;  // See Cluster::trouble().
-  std::set<std::pair<uint64_t, uint64_t>> found_;
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t> found_in_;  // For each level, that trouble.
   Scope tasks_;
 };
 

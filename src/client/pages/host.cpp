@@ -1,5 +1,7 @@
 #include "client/pages/host.h"
 
+#include <deque>
+
 #include "client/syncs.h"
 #include "client/transaction/transactions.h"
 #include "format/page_key.h"
@@ -15,6 +17,11 @@ constexpr size_t kMostMissedLevels = 4096;
 
 constexpr Cause kPageLost{TESSERA_LOST,
                           "a page of the collection is lost; restore the key, put it or delete it"};
+
+bool has_failed(const std::pair<uint32_t, std::shared_ptr<Peer>>& member) {
+  const Link* link = member.second->current();
+  return link != nullptr && link->failed();
+}
 
 }  // namespace
 
@@ -171,6 +178,27 @@ bool PageHost::is_archived(Bytes name) {
 const Shard* PageHost::shard_with_old_view(Bytes name) const {
   const Shard* shard = cluster.shard(cluster.shard_of({name, cluster.geometry().hash_seed}));
   return shard != nullptr && shard->view_is_behind() ? shard : nullptr;
+}
+
+// This client's own connections often show a crash before any view does.
+uint64_t PageHost::trouble(Bytes name) const {
+  const Shard* shard = cluster.shard(cluster.shard_of({name, cluster.geometry().hash_seed}));
+  if (shard == nullptr) return cluster.trouble();
+  const size_t failed = std::ranges::count_if(shard->members_up(), has_failed);
+  const size_t down = shard->view().members.size() - shard->members_up().size();
+  const bool may_be_too_many = failed > 0 && failed + down > cluster.geometry().m;
+  return cluster.trouble() + (may_be_too_many ? mix(~shard->view().revision) | 1 : 0);
+}
+
+Task<> PageHost::redial(Bytes name) const {
+  if (trouble(name) == cluster.trouble()) co_return;
+  const Shard& shard = *cluster.shard(cluster.shard_of({name, cluster.geometry().hash_seed}));
+  std::deque<Signs> signs;
+  Round round;
+  for (const auto& member : shard.members_up()) {
+    if (has_failed(member)) shard.read_signs(round, member.second->link(), signs.emplace_back());
+  }
+  co_await round;
 }
 
 int64_t PageHost::now_ms() const { return cluster.peers().sender().clock().unix_ms(env.now()); }

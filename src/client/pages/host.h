@@ -50,6 +50,10 @@ class PageHost {
   bool is_archived(Bytes name);
   // The key's shard, if a server has shown that it has a later view. Otherwise null.
   const Shard* shard_with_old_view(Bytes name) const;
+  // It is 0 unless pages may be unreadable, and then changes with the views. See Cluster::trouble().
+  uint64_t trouble(Bytes name) const;
+  // Ends any trouble that came only from connections which have broken.
+  Task<> redial(Bytes name) const;
   // An estimate, on which only progress may rest.
   int64_t now_ms() const;
   Time usual_deadline() const;

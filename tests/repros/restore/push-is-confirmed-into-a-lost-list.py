@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A push that is confirmed after a loss, with no later fault, is not discarded by the restore.
 
 Items: A2, L13, C3 and P10. A list of 20,000 entries is made after the backup. Two servers that hold only
