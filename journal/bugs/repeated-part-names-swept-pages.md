@@ -8,4 +8,4 @@
 
 **Fix.** Each try [copies all the pages to new levels](../restores-copy-pages.md). A head whose fate is unknown is not sent again either, by the restore or by its client.
 
-**Tests.** The script of this name, `Copies.OutlastMerges` and `Copies.ThatStopLeaveTheKeyAsItWasAndCanBeRepeated`. The script no longer demands that the kill comes before the part's end, since the lists now come last.
+**Tests.** The script of this name, `Copies.OutlastMerges` and `Copies.ThatStopLeaveTheKeyAsItWasAndCanBeRepeated`. The script has further lists, so that the kill still lands although lists now come last.

@@ -305,8 +305,10 @@ class Copier {
                                    source.request_ids);
   }
 
-  // Deletes the levels that the heads have replaced, and the copies that no head has come to name.
+  // Deletes the levels that the heads have replaced, and the copies that no head has come to name. A sweep
+  // may need a sync, so while a loss is open it is left to the keepers.
   void sweep(const std::vector<Job>& jobs) {
+    if (terms_.after_loss) return;
     std::map<std::string, SuspectLevels> suspects;
     for (const Job& job : jobs) {
       if (job.keeps_ids) continue;

@@ -8,6 +8,7 @@ the control the game pushes nothing.
 """
 
 import os
+import sys
 import time
 
 from lib.harness import CONTROL, Cluster, Refused, Resp, isolate, until, verdict
@@ -19,6 +20,8 @@ with Cluster(servers=6, memory="512MiB", shards=2) as cluster:
     store, backup = Resp(cluster.gateway()), cluster.dir / "monday.backup"
     for key in LISTS:
         store("RPUSH", key, *(os.urandom(100) for _ in range(1000)))
+    for n in range(300):  # Large collections come last, by their names, so these keep the part busy.
+        store("RPUSH", f"trace:{n}{{@0}}", *[b"." * 1000] * 900)
     cluster.fill("item:", 400_000, 100)
     cluster.run("backup", backup).check_returncode()
     store.all(("RPUSH", key, "after the backup") for key in LISTS)
@@ -26,7 +29,9 @@ with Cluster(servers=6, memory="512MiB", shards=2) as cluster:
     cluster.run("restore", backup, "--overwrite", part="2/2").check_returncode()
     first = cluster.start("restore", backup, "--overwrite", part="1/2", threads=1)
     written = until(lambda: [key for key in LISTS if store("LLEN", key) == 1000], 30, "a list is written")
-    first.kill(), first.wait()  # Large collections come last, so it may have ended.
+    first.kill()
+    if first.wait() == 0:
+        sys.exit("the part had ended")
     for key in written * (0 if CONTROL else 12):
         store("RPUSH", key, *(os.urandom(100) for _ in range(400)))
         time.sleep(0.02)

@@ -52,10 +52,13 @@ with Apart(shards=2, apart=True) as cluster:
     if restore.wait():
         sys.exit("the restore failed")
     pushed = store("RPUSH", KEY, "sword")
-    if synced := cluster.run("sync", KEY, timeout_ms=3000).returncode:
-        verdict(not CONTROL, f"the sync exits with {synced}")
+    if not CONTROL:
+        if cluster.run("sync", KEY, timeout_ms=3000).returncode == 0:
+            verdict(False, "the sync does not wait for the shard that has half of the pages")
+        os.system(f"ip rule del pref 9 {rule}")
+    cluster.must("sync", KEY, "--timeout-ms=30000")
     time.sleep(0.5)
-    cluster.cut_power(lambda: CONTROL or os.system(f"ip rule del pref 9 {rule}"))
+    cluster.cut_power()
     cluster.await_log("serves again", "fallen behind")
     time.sleep(3)
     if "will be loaded" in (cluster.dir / "archivers.log").read_text():
@@ -67,7 +70,7 @@ with Apart(shards=2, apart=True) as cluster:
     items = Resp(cluster.gateway())("LRANGE", KEY, 0, -1)
 verdict(
     not isinstance(items, Refused) and items[-1:] == [b"sword"],
-    f"the push answered {pushed} and its sync exited with {synced}; after the power cut and the restore"
+    f"the push answered {pushed} and was synced; after the power cut and the restore"
     " the list answers"
     f" {items if isinstance(items, Refused) else (len(items), items[-1:])}",
 )
