@@ -306,7 +306,7 @@ TEST_F(Commands, AKeptWatchOutlastsTransactionsOnOtherKeys) {
   const std::string purchase = "MSET gold 40 bag sword full:a 1";
   ASSERT_THAT(exec(purchase), is_error("OOM"));
   gateway.connect()("SET gold 150");
-  EXPECT_EQ(exec("MSET gold 40 receipt 1"), "*-1\r\n");
+  EXPECT_EQ(exec("MSET bag sword receipt 1"), "*-1\r\n");
   for (const std::string other : {"INCR errors", "PUBLISH alerts failed", "SET bag prize", "INCR gold"})
     EXPECT_THAT(exec(other), testing::StartsWith("*1\r\n")) << other;
   EXPECT_THAT(exec("INCR full:errors"), is_error("OOM"));

@@ -164,16 +164,20 @@ TEST(Outcomes, AReadAfterARefusedResendWaitsForTheFirstSending) {
 }
 
 TEST(Outcomes, UnavailableMeansThatNothingChanged) {
-  const InProcess gateway({.timeout_ms = 50, .unordered = true});
+  const InProcess gateway({.timeout_ms = 50});
   RawClient redis = gateway.connect();
   for (const std::string line : {"GET down:a", "INCR down:a", "MGET k down:a", "MSET down:a 1 down:b 2",
                                  "DEL none down:a", "KEYS down:*"}) {
     EXPECT_THAT(redis(line), is_error("UNAVAILABLE")) << line;
   }
+  EXPECT_THAT(redis("INCR doubt:a"), is_error("UNKNOWN"));
+  const InProcess unordered({.timeout_ms = 50, .unordered = true});
   const std::string by_key = "MSET" + repeat(" j 1", TESSERA_MAX_TRANSACTION_KEYS);
-  for (const std::string& line : {std::string("INCR doubt:a"), by_key + " down:a 2", by_key + " full:a 1"}) {
-    EXPECT_THAT(redis(line), is_error("UNKNOWN")) << line;
+  for (const std::string& line : {by_key + " down:a 2", by_key + " full:a 1"}) {
+    EXPECT_THAT(redis(line), is_error("ERR not applied")) << line;
+    EXPECT_THAT(unordered.connect()(line), is_error("UNKNOWN")) << line;
   }
+  EXPECT_THAT(redis("DEL" + repeat(" j", TESSERA_MAX_TRANSACTION_KEYS) + " down:a"), is_error("UNKNOWN"));
   EXPECT_THAT(redis("SET full:a 1"), is_error("OOM"));
   EXPECT_EQ(redis("EXISTS k"), integer(0));
   for (const std::string line : {"MULTI", "INCR doubt:a"}) redis(line);

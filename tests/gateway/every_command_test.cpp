@@ -19,6 +19,7 @@ struct Example {
   std::vector<std::string> lines;
   std::string changed_keys;  // Their letters.
   Repeat repeat = kConfirmed;
+  bool unordered = false;
 };
 
 constexpr const char* kRaising = "return redis.call('INCR', KEYS[1])";
@@ -51,6 +52,7 @@ std::vector<Example> examples() {
       {{"INCRBYFLOAT $a 0.5"}, "a", kRefused},
       {{"MSET $a 1"}, "a"},
       {{"MSET $a 1 $x 1 $a 2"}, "ax"},
+      {{"MSET $a 1" + repeat(" $filler 1", TESSERA_MAX_TRANSACTION_KEYS) + " $x 1"}, "ax", kConfirmed, true},
       {{"MSETNX $x 1"}, "x", kRefused},
       {{"DEL $a"}, "a", kRefused},
       {{"DEL $a $b"}, "ab", kRefused},
@@ -182,7 +184,9 @@ constexpr std::array<Collection, 4> kCollections{
 // An example on a gateway and a store of its own.
 class Trial {
  public:
-  explicit Trial(const Example& example) : example_(example) {
+  explicit Trial(const Example& example)
+      : gateway({.timeout_ms = 60'000, .unordered = example.unordered, .allow_flush = true}),
+        example_(example) {
     for (const char* script : {kRaising, kReading}) other.call({"SCRIPT", "LOAD", script});
     EXPECT_EQ(other("SET item:a 5 EX 1000"), kOk);
     EXPECT_EQ(other("SET item:b 5"), kOk);
@@ -232,7 +236,7 @@ class Trial {
     }
   }
 
-  const InProcess gateway{{.timeout_ms = 60'000, .allow_flush = true}};
+  const InProcess gateway;
   RawClient other = gateway.connect();
   RawClient beside_other = gateway.connect();
 

@@ -35,7 +35,9 @@ Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
     session.multi.watch = multi.watch;
     session.multi.watch.is_passed_over = true;
     // It may still be the same transaction, with a new key for its receipt or the like.
-    if (multi.watch.is_passed_over || !multi.named.has_any_of(multi.watch.keys.view())) multi.watch = {};
+    KeySet related = *multi.watch.left_over;
+    related.add({multi.watch.keys.view(), 1, 0});
+    if (multi.watch.is_passed_over || !related.meets(multi.named)) multi.watch = {};
   }
   if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session);
   if (multi.interrupted) session.multi.keep_watch_of(std::move(multi));
@@ -155,11 +157,8 @@ bool KeySet::add(const KeyList& keys) {
   return fits;
 }
 
-bool KeySet::has_any_of(Args keys) const {
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (hashes_.contains(std::hash<Bytes>()(keys[i]))) return true;
-  }
-  return false;
+bool KeySet::meets(const KeySet& other) const {
+  return std::ranges::any_of(other.hashes_, [this](size_t hash) { return hashes_.contains(hash); });
 }
 
 void Multi::spoil(Args words, bool temporary) {

@@ -16,7 +16,7 @@ class KeySet {
   // Some of them are not known.
   void leave_open() { is_open_ = true; }
   bool may_equal(const KeySet& other) const { return is_open_ || other.is_open_ || hashes_ == other.hashes_; }
-  bool has_any_of(Args keys) const;
+  bool meets(const KeySet& other) const;
 
  private:
   std::set<size_t> hashes_;
