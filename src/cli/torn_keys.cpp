@@ -33,14 +33,11 @@ std::vector<std::string> find_lost(const backup::Block& block, std::span<const V
     if (const auto shard = std::ranges::find_if(shards, holds_it); shard != shards.end())
       ((*shard)->awaits_restore() ? lost : unknown).emplace_back(entry.key);
   }
-  for (const std::string& key : unknown) {
-    try {
-      session.get_all(std::span(&key, 1), [](size_t, const tessera_result&) {});
-    } catch (const backup::Failure& failure) {
-      if (failure.status() != TESSERA_LOST) throw;
-      lost.push_back(key);
-    }
-  }
+  const auto get = [&](size_t index) { return session.submit_get(unknown[index], index); };
+  session.ask_all(unknown.size(), get, [&](const tessera_result& result) {
+    if (result.status == TESSERA_LOST) lost.push_back(unknown[result.tag]);
+    return !backup::may_pass(result.status);
+  });
   return lost;
 }
 

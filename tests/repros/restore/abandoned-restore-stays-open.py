@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: test
 """A key that is deleted between the parts of a restore stays deleted, and that restore can be ended.
 
 One part of two is run, its keys are sold, and it is run again. The other part ends the restore. A second
@@ -11,6 +10,7 @@ from lib.harness import CONTROL, Cluster, Resp, isolate_with_package, verdict
 
 def restore(*words):
     cluster.run("restore", *words).check_returncode()
+    cluster.run("wait").check_returncode()
     return b"RESTORING" in cluster.run("status").stdout
 
 

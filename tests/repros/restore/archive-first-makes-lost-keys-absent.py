@@ -16,7 +16,7 @@ isolate()
 with Archived(shards=2) as cluster:
     cluster.other_keys = "absent"
     cluster.archive("inventory:")
-    store, backup = Resp(cluster.gateway()), cluster.dir / "monday.backup"
+    store, backup = Resp(cluster.gateway(unordered=True)), cluster.dir / "monday.backup"
     purses, boards = [f"gold:{n}" for n in range(200)], [f"board:{n}" for n in range(20)]
     store.all([("SET", "inventory:ann", "sword")] + [("SET", purse, 1000) for purse in purses])
     store.all(("RPUSH", board, "first") for board in boards)

@@ -12,7 +12,7 @@ from lib.harness import CONTROL, Refused, Resp, isolate, verdict
 isolate()
 KEYS = [f"item:{n}" for n in range(4000)]
 with Archived(shards=2) as cluster:
-    store, backup = Resp(cluster.gateway()), cluster.dir / "monday.backup"
+    store, backup = Resp(cluster.gateway(unordered=True)), cluster.dir / "monday.backup"
     store.all(("SET", key, os.urandom(1000)) for key in KEYS)
     cluster.must("backup", backup)
     if not CONTROL:
@@ -23,7 +23,9 @@ with Archived(shards=2) as cluster:
         cluster.must("wait")
     cluster.lose_blocks()
     store = Resp(cluster.gateway())
-    lost = {key for key, reply in zip(KEYS, store.all(("GET", key) for key in KEYS)) if isinstance(reply, Refused)}
+    lost = {
+        key for key, reply in zip(KEYS, store.all(("GET", key) for key in KEYS)) if isinstance(reply, Refused)
+    }
     words = "restore", backup, "--keep-existing", "--without-archive"
     refused = b"--allow-torn" in cluster.run(*words).stderr
     lines = cluster.run(*words, "--allow-torn").stdout.decode().splitlines()
