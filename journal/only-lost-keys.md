@@ -14,7 +14,7 @@ Independent tests followed the manual after a loss of one segment, and the resto
 
 Short-lived keys would then fill a damaged shard, [as archived ones do](bugs/open-loss-fills-with-ghosts.md). So the reaper reads a ghost's buckets, and frees it if no given-up slot there could pass for its key's.
 
-Taking the excuse out of the model showed two more ways to the same harm. The manual's command may come when no loss is open, because it is a repeat or because the loss cost no key. It was then a plain `--keep-existing`. Now `--without-archive` is a word of recovery, as `--archive` was, and a backup that etcd's record names is not loaded again. `--all` still brings deleted keys back for those who want that.
+Taking the excuse out of the model showed two more ways to the same harm. The manual's command may come when no loss is open, because it is a repeat or because the loss cost no key. It was then a plain `--keep-existing`. Now `--without-archive` is a word of recovery, as `--archive` was, unless the cluster is empty, and a backup that etcd's record names is not loaded again. `--all` still brings deleted keys back for those who want that.
 
 `--other-keys absent` ended a loss whenever the archive was restored. Limiting that to a loss of every index was the first idea, but two crashes cause such a loss too. So only a cold start goes by it.
 

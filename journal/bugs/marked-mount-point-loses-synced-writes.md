@@ -6,6 +6,6 @@
 
 **Cause.** Only the cold start compared the copies with the streams that the views list.
 
-**Fix.** After a loss of every key the restore asks `has_kept_up()` too, and needs `--allow-older` if a view lists a stream that no copy has. It does not ask if etcd and the archive have different prefixes, since two scripts with an old copy of etcd were then refused.
+**Fix.** After a loss of every key the restore asks `has_kept_up()` too, and needs `--allow-older` if a view lists a stream that no copy has. It does not ask if etcd and the archive have different prefixes, since two scripts with an old copy of etcd were then refused. An old etcd with the same prefixes and other streams looks like old disks, and needs the flag.
 
 **Test.** The script.

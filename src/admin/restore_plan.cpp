@@ -24,7 +24,7 @@ bool ends_loss(const Situation& situation, const Order& order, const Prefixes& w
 
 // The archive may have ended that loss, and then those of its keys that are absent have been deleted.
 bool follows_a_loss(const Situation& situation, const Order& order) {
-  return situation.has_had_a_loss && order.keep_existing && !order.chooses;
+  return situation.has_had_a_loss && order.keep_existing && !order.chooses && !order.without_archive;
 }
 
 Verdict nothing_awaits() {
@@ -36,8 +36,9 @@ Verdict nothing_awaits() {
 // A recovery's command may come when the loss has ended: it is a repeat, or the loss has cost no key.
 Verdict check_without_a_loss(const Situation& situation, const Order& order) {
   if (situation.has_an_open_load && order.finish && order.without_backup && !order.archive) return {};
+  const bool fills_anew = situation.is_known_as_empty || situation.has_an_open_load;
   const bool recovers = order.finish || (order.backup && order.archive) ||
-                        (order.without_archive && order.keep_existing && !order.chooses);
+                        (order.without_archive && order.keep_existing && !order.chooses && !fills_anew);
   return recovers ? nothing_awaits() : Verdict{};
 }
 

@@ -31,6 +31,7 @@ struct Situation {
   bool is_made_for_restore = false;  // See Spec::starts_lost.
   bool can_open_a_load = false;      // See format/open_load.h. It takes etcd, and level 5.
   bool has_an_open_load = false;
+  bool is_known_as_empty = false;  // It has no loss and no key.
 };
 
 // Which file the operator says is newer.

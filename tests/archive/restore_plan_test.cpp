@@ -398,6 +398,13 @@ TEST(RestorePlan, OpensALoadUnlessItOverwritesOrChoosesKeys) {
   EXPECT_THAT(steps({.finish = true, .without_backup = true}), ElementsAre());
 }
 
+TEST(RestorePlan, TakesTheWordsOfARecoveryWithNoLossOnlyToFillAnEmptyCluster) {
+  const Order order{.backup = true, .without_archive = true, .keep_existing = true};
+  EXPECT_EQ(check_order({}, order).status, TESSERA_CONFLICT);
+  EXPECT_EQ(check_order({.is_known_as_empty = true}, order).status, TESSERA_OK);
+  EXPECT_EQ(check_order({.has_an_open_load = true}, order).status, TESSERA_OK);
+}
+
 // Each twist takes a rule out, by hiding from the plan what that rule goes by.
 TEST(RestorePlan, NeedsEachOfItsRules) {
   using Twist = std::function<void(Situation&, Order&, Files&)>;

@@ -60,7 +60,7 @@ with Cluster(memory="384MiB", shards=2, archive=True) as cluster:
     start(*nodes)
     time.sleep(12)  # An archiver may load the cluster.
     if cluster.run("accept-loss", "--yes").returncode == 0:
-        must("restore", *archivers, "--keep-existing")
+        must("restore", *archivers, "--keep-existing", "--allow-older")
     with tessera.Client() as client:
         assert client.get("inventory:ann") == b"sword"
         client.put("inventory:ann", "shield")

@@ -76,7 +76,7 @@ with Cluster(memory="256MiB", shards=2, archive=True) as cluster:
     cut_power(pay, take_the_copy)
     if not CONTROL:
         until(lambda: cluster.run("recover-etcd").returncode == 0, 30, "recover-etcd")
-        for words in (["accept-loss", "--yes"], ["restore", *archivers, "--keep-existing"]):
+        for words in (["accept-loss", "--yes"], ["restore", *archivers, "--keep-existing", "--allow-older"]):
             if (done := cluster.run(*words)).returncode:
                 sys.exit(f"{words[0]} exited with {done.returncode}: {done.stderr[-300:]}")
     until(lambda: all(cluster.run("get", key).returncode == 0 for key in KEYS), 60, "the keys are back")

@@ -20,7 +20,7 @@ isolate()
 Cluster.has_backup = True
 KEYS = [f"gold:{n}" for n in range(5000)]
 with ByHand(servers=6, shards=1, fold_age_ms=200) as cluster:
-    game = Resp(cluster.gateway(threads=1))
+    game = Resp(cluster.gateway(threads=1, unordered=True))
     census(cluster, "put", "other", 5000, 1000)
     game.all(("SET", key, 1000) for key in KEYS)
     time.sleep(2)
