@@ -174,6 +174,7 @@ STEPS = [
 isolate()
 os.environ["ETCD_QUOTA_BACKEND_BYTES"] = "8000000"
 with ByHand(shards=1) as cluster:
+    cluster.has_backup = True
     backup = cluster.dir / "monday.backup"
     assert set(census(cluster, "put", "k", KEYS, SIZE)) == {"="}
     cluster.run("backup", backup).check_returncode()

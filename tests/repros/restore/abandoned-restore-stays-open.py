@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Marks: test
 """A key that is deleted between the parts of a restore stays deleted, and that restore can be ended.
 
 One part of two is run, its keys are sold, and it is run again. The other part ends the restore. A second
