@@ -30,7 +30,7 @@ A sync must be enough for a cold start, but a stream that had stalled stayed off
 
 ## Torn transactions
 
-Nothing that survives says which transactions touched a lost key, so the restore can only refuse and list the keys that go back. It demands `--allow-torn` only if the backup has a lost key, and that key's shard has ever had a transaction. For a shard with no index the others answer, since it goes back as a whole. The flag for that existed, but without archivers only the home had it. Now clients raise it on every copy, and every failover and split carries it, which adds up to three round trips beside the copying of the tables.
+Nothing that survives says which transactions touched a lost key, so the restore can only refuse and list the keys that go back. It demands `--allow-torn` if a damaged shard has ever had a transaction. The first version also required a lost key in the backup, and so [silently lost items that had moved](bugs/restore-loses-a-moved-item.md). For a shard with no index the others answer, since it goes back as a whole. The flag for that existed, but without archivers only the home had it. Now clients raise it on every copy, and every failover and split carries it, which adds up to three round trips beside the copying of the tables.
 
 The flag does not say when the transaction was, whether its keys were archived, or whether it was only a gateway's run, which promises no atomicity. So most users of the gateway are asked. A restore that overwrites from a backup, or brings deleted keys back on request, asks for no flag: it has no history to judge by, and would always ask.
 

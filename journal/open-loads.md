@@ -16,7 +16,7 @@ Only the last was built.
 | Pass over every ghost | A watch or an undone transaction leaves one on a key that was never restored, and so does an earlier delete of a key with request ids. Those keys would silently be missing. |
 | **Deletes leave a ghost that names the restore** | Chosen. |
 
-The name is `Spec::load`, which was free while no loss is open, and the ghost has it as an entry among its request ids. So no format changes, and programs of 0.5.0 carry both. Their own deletes leave no such ghost.
+The name is `Spec::load`, which was free while no loss is open, and the ghost has it as an entry among its request ids. It holds the time of the load's start, so that a key which expired earlier does not count. So no format changes, and programs of 0.5.0 carry both. Their own deletes leave no such ghost.
 
 A client plans a delete on the view that it has, which may be from before the restore. So a new load ends the epoch, as a new level does. That also fences the writes of a restore that another has superseded.
 
@@ -24,7 +24,6 @@ A client plans a delete on the view that it has, which may be from before the re
 
 - A restore that does not overwrite needs etcd and the keepers, if its configuration names etcd, and pauses each shard's writes once.
 - Until it has ended, no delete frees a slot, and each ghost lasts for at least 15 minutes. A restore that is abandoned stays open until `tessera restore --finish --without-backup` or another whole restore, and status says so. No timer ends it, because the repeat's answer would depend on that.
-- A key that has expired, and was not yet reaped when the restore began, counts as deleted during it.
 - A repeat after the restore has ended is a new restore, and brings deleted keys back.
 
 ## Where it meets the rest

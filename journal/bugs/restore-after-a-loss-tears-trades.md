@@ -6,6 +6,6 @@
 
 **Cause.** Only the archive's refill looked for torn transactions.
 
-**Fix.** A backup that would write a lost key of a shard which has had a transaction needs `--allow-torn`, and then lists those keys. See [the decision](../only-lost-keys.md).
+**Fix.** A backup for a damaged shard that has had a transaction needs `--allow-torn`, and then lists those keys. See [the decision](../only-lost-keys.md).
 
 **Test.** The script, and `TornKeys.*`.

@@ -1,9 +1,13 @@
 #include "archive/undone.h"
 
 #include <fmt/ranges.h>
+#include <map>
 
 namespace tessera::archiver {
 namespace {
+
+// Two archivers that keep up draw their lines at different times.
+constexpr uint64_t kCopiesDifferByMs = 2000;
 
 class Aftermath {
  public:
@@ -13,7 +17,6 @@ class Aftermath {
   void read_copy(Disk& disk) {
     for (const Line::Shard& now : read_line(disk, cluster_id_).value_or(Line()).shards) {
       const ShardId shard = now.slice.shard;
-      if (seen_.contains(shard)) continue;
       const Line::Shard* then = past_.find(shard);
       const uint64_t start = then != nullptr ? then->start : 0;
       const std::vector<File> files = find_files(disk, cluster_id_, shard);
@@ -26,8 +29,9 @@ class Aftermath {
       const uint64_t base = first_base_of(files, now.stream);
       const bool is_whole =
           then != nullptr && base != 0 && base <= then->top && std::ranges::none_of(files, &File::damaged);
-      if (is_whole || !is_entangled) seen_.insert(shard);
-      named_.insert(shard);
+      Reached& reached = reached_[shard];
+      reached.any = std::max(reached.any, now.top);
+      if (is_whole || !is_entangled) reached.with_no_gap = std::max(reached.with_no_gap, now.top);
     }
   }
 
@@ -36,7 +40,9 @@ class Aftermath {
     if (!others_.empty())
       tears.push_back(fmt::format("later transactions with {} would be undone only in part", others_));
     std::vector<uint32_t> gaps;
-    std::ranges::set_difference(named_, seen_, std::back_inserter(gaps));
+    for (const auto& [shard, reached] : reached_) {
+      if (reached.with_no_gap + kCopiesDifferByMs < reached.any) gaps.push_back(shard);
+    }
     if (!gaps.empty()) {
       tears.push_back(fmt::format(
           "the files of shards {} have a gap since then, so a later transaction may be undone only in part",
@@ -46,6 +52,12 @@ class Aftermath {
   }
 
  private:
+  // The last passes of a shard's copies.
+  struct Reached {
+    uint64_t any = 0;
+    uint64_t with_no_gap = 0;
+  };
+
   void read_file(Disk& disk, const File& file, uint64_t start) {
     std::vector<char> buffer;
     std::vector<Entry> entries;
@@ -75,8 +87,7 @@ class Aftermath {
   const Line& past_;
   const Cut& cut_;
   const KeyFilter& goes_back_;
-  std::set<uint32_t> named_;
-  std::set<uint32_t> seen_;  // Some copy has had all their transactions since then.
+  std::map<uint32_t, Reached> reached_;
   std::set<std::string, std::less<>> others_;
 };
 

@@ -133,19 +133,22 @@ void announce_load(const Config& config, uint64_t load) {
 }
 
 uint64_t open_load(const Config& config, uint64_t source, bool resumes) {
-  constexpr int kSerialBits = 32;
-  const uint64_t name = mix(source) >> kSerialBits;
+  const std::optional<int64_t> now_ms = Admin(config).cluster_ms();
+  if (!now_ms) throw backup::Failure(TESSERA_UNAVAILABLE, "no server tells the time");
+  const uint64_t name = mix(source) >> kLoadTimeBits;
   uint64_t load = 0;
   announce(config, true, [&](Spec& spec) {
     load = open_load_of(spec);
-    if (!resumes || load == 0 || load >> kSerialBits != name)
-      load = name << kSerialBits | low_bits(2 * (spec.serial + 1), kSerialBits);
+    if (!resumes || load == 0 || load >> kLoadTimeBits != name)
+      load = name << kLoadTimeBits | low_bits(2 * static_cast<uint64_t>(*now_ms), kLoadTimeBits);
     spec.load = load;
   });
   return load;
 }
 
 void close_load(Admin& admin) {
+  // The next load of that backup must count its parts anew.
+  edit_loads(admin, [](recovery::Loads& loads) { loads = {}; });
   admin.edit([](Spec& spec) {
     if (open_load_of(spec) != 0) spec.load = 0;
     return Failure();

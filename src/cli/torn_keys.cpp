@@ -19,26 +19,33 @@ bool has_lost_its_index(const View& view) {
   return view.has_an_open_loss() && view.blind_loss == view.losses_accepted;
 }
 
-// Those of the block's keys that lie in one of these shards, and answer "lost".
-std::vector<std::string> find_lost(const backup::Block& block, std::span<const View* const> shards,
-                                   backup::Session& session) {
-  std::vector<std::string> lost;
-  std::vector<std::string> unknown;
+// Those of the block's keys that answer "lost" in one of these shards, or have been deleted in any. What the
+// latter were traded for may be among the lost keys that the backup lacks.
+std::vector<std::string> find_suspects(const backup::Block& block, std::span<const View* const> shards,
+                                       std::span<const View> views, backup::Session& session) {
+  std::vector<std::string> suspects;
+  std::vector<std::pair<Bytes, bool>> unknown;  // With whether it lies in one of these shards.
   for (const auto& entry : block.entries) {
     if (entry.absent || is_hidden(entry.key)) continue;
-    const KeyHash hash(entry.key, shards.front()->geometry().hash_seed);
-    const auto holds_it = [&](const View* view) {
-      return hash.slice(view->geometry().shards, view->splits) == view->slice();
-    };
-    if (const auto shard = std::ranges::find_if(shards, holds_it); shard != shards.end())
-      ((*shard)->awaits_restore() ? lost : unknown).emplace_back(entry.key);
+    const KeyHash hash(entry.key, views.front().geometry().hash_seed);
+    const auto home = std::ranges::find_if(views, [&](const View& view) {
+      return hash.slice(view.geometry().shards, view.splits) == view.slice();
+    });
+    const bool may_tear = home != views.end() && std::ranges::count(shards, &*home) != 0;
+    if (home == views.end() || !home->awaits_restore()) {
+      unknown.emplace_back(entry.key, may_tear);
+    } else if (may_tear) {
+      suspects.emplace_back(entry.key);
+    }
   }
-  const auto get = [&](size_t index) { return session.submit_get(unknown[index], index); };
+  const auto get = [&](size_t index) { return session.submit_get(unknown[index].first, index); };
   session.ask_all(unknown.size(), get, [&](const tessera_result& result) {
-    if (result.status == TESSERA_LOST) lost.push_back(unknown[result.tag]);
+    const auto [key, may_tear] = unknown[result.tag];
+    if (result.status == TESSERA_ABSENT || (result.status == TESSERA_LOST && may_tear))
+      suspects.emplace_back(key);
     return !backup::may_pass(result.status);
   });
-  return lost;
+  return suspects;
 }
 
 }  // namespace
@@ -68,7 +75,7 @@ void admit_torn_keys(const ClientSettings& settings, const OpenLoss& loss, backu
   crew.run(threads, [&] {
     backup::Session session(settings);
     for (backup::Block block; !crew.stopping() && backup.next(block);) {
-      const std::vector<std::string> lost = find_lost(block, shards, session);
+      const std::vector<std::string> lost = find_suspects(block, shards, loss.views, session);
       crew.advance(block.entries.size(), block.file_bytes);
       const std::scoped_lock held(mutex);
       for (const std::string& key : lost) {
@@ -78,13 +85,13 @@ void admit_torn_keys(const ClientSettings& settings, const OpenLoss& loss, backu
       if (examples.size() == kKeysInARefusal) return;
     }
   });
-  if (examples.empty()) return;
+  if (allows_torn) return;
   throw backup::Failure(
       TESSERA_INVALID,
-      fmt::format("nothing was restored. Lost keys such as {} would go back to the backup while others stay, "
-                  "so a later transaction may be left in part. Only `tessera restore --allow-torn` accepts "
-                  "that, and it lists all those keys",
-                  fmt::join(examples, ", ")));
+      fmt::format("nothing was restored. Lost keys would go back to the backup or become absent while others "
+                  "stay, so a later transaction may be left in part. Only `tessera restore --allow-torn` "
+                  "accepts that, and it lists the backup's keys that are lost or have been deleted{}{}",
+                  examples.empty() ? "" : ", such as ", fmt::join(examples, ", ")));
 }
 
 }  // namespace tessera::cli

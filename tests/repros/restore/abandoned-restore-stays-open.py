@@ -3,7 +3,8 @@
 """A key that is deleted between the parts of a restore stays deleted, and that restore can be ended.
 
 One part of two is run, its keys are sold, and it is run again. The other part ends the restore. A second
-restore is given up after one part. Last, an overwrite in parts takes counters back. The control sells nothing.
+restore is given up after one part. Last, an overwrite in parts takes counters back. The control sells
+nothing.
 """
 
 from lib.harness import CONTROL, Cluster, Resp, isolate_with_package, verdict
@@ -41,5 +42,5 @@ with Cluster(memory="256MiB", shards=2) as cluster:
     sums = {clients[0].get_counter(name) for name in COUNTERS}
 verdict(
     (CONTROL or sold) and absent == sold and is_open == [1, 1, 0, 1, 0, 0, 0] and sums == {10},
-    f"{len(sold)} items were sold and {len(absent)} are absent; a restore was open: {is_open}; the sums are {sums}",
+    f"{len(sold)} items were sold and {len(absent)} are absent; open: {is_open}; sums: {sums}",
 )

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The restore after a loss asks for --allow-torn just if there have been transactions, and then lists the keys.
+"""The restore after a loss asks for --allow-torn just if there were transactions, and lists the keys.
 
 There is no archive, and the home that saw the trade has been replaced since. The control makes no trade.
 """
@@ -33,5 +33,5 @@ with Archived(shards=2) as cluster:
     back = sum(isinstance(reply, bytes) for reply in store.all(("GET", key) for key in KEYS))
 verdict(
     lost and refused != CONTROL and listed == (set() if CONTROL else lost) and back == len(KEYS),
-    f"{len(lost)} keys were lost; the restore refused: {refused}, listed {len(listed)}, and {back} keys are there",
+    f"{len(lost)} keys were lost; refused: {refused}; it listed {len(listed)}, and {back} keys are there",
 )

@@ -19,7 +19,7 @@ PUT_BACK = "--put-back" in sys.argv
 isolate()
 with Archived(shards=2) as cluster:
     cluster.archive("inventory:")
-    store, backup = Resp(cluster.gateway()), cluster.dir / "monday.backup"
+    store, backup = Resp(cluster.gateway(unordered=True)), cluster.dir / "monday.backup"
     items, matches = (
         [f"{name}:{n}{{@{shard}}}" for n in range(2000)] for shard, name in enumerate(("inventory", "match"))
     )
