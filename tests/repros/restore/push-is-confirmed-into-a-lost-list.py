@@ -34,7 +34,9 @@ with Archived(servers=5, shards=1) as cluster:
         b"order %d" % n for n in range(20) if isinstance(store("RPUSH", "orders", b"order %d" % n), int)
     ]
     cluster.must("accept-loss", "--yes")
-    cluster.must("restore", cluster.dir / "monday.backup", "--keep-existing", "--without-archive")
+    cluster.must(
+        "restore", cluster.dir / "monday.backup", "--keep-existing", "--without-archive", "--allow-torn"
+    )
     found = Resp(cluster.gateway())("LRANGE", "orders", -30, -1)
     assert isinstance(found, list), found
 gone = set(confirmed) - set(found)
