@@ -10,6 +10,8 @@
 | **`before-stop` and `after-start`, with a note in etcd.** | Chosen. The note gives one server of a group its turn, and says whether its drain is to be undone. |
 
 A turn ends by what the servers show, and by no timer: another incarnation answers at that address, or the server has been removed. One with no drain also ends when the server is gone, since `ok-to-stop` then holds the next one up. If `after-start` fails, the next `before-stop` undoes the drain.
+A turn is granted by a last change of the note, just before `before-stop` says yes. Until then another may take it, once the command's lease of 15 s has lapsed. That covers a timeout and a kill alike, and no answer depends on it, since the grant and the taking replace the same note. Giving the turn back at a timeout would miss the kill, and a loop of short tries would never finish a drain.
+An operator's `drain` first strikes the drain from the note, so that no turn undoes it.
 No failure ends the wait, and the unit gives it no limit. It ends at once for a server that refuses connections, because systemd also runs the stop command after a crash, and for one that no cluster has.
 
 `ok-to-stop --without-drain` gives the former answer. The scripts and the simulator that test restarts with no drain use that, so they are as hard as before.
@@ -17,3 +19,4 @@ No failure ends the wait, and the unit gives it no limit. It ends at once for a 
 **Cost.** At `m` = 1 a restart moves the server's data twice. A server's machine needs the configuration and a way to etcd. A whole cluster is shut down with `systemctl kill`.
 
 **Still open.** A bare signal cannot wait, and neither can a machine without the configuration. With no spare server, a restart at `m` = 1 leaves no protection until it has been rebuilt.
+A server that answers nobody and listens on a wildcard is known only by its machine's name, so its stop waits if that has changed or is shared, or if the server has been removed.

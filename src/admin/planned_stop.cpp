@@ -5,7 +5,6 @@
 #include <sstream>
 
 #include "admin/ok_to_stop.h"
-#include "admin/servers.h"
 #include "remote/peers.h"
 
 namespace tessera {
@@ -13,15 +12,22 @@ namespace {
 
 using Awaited = std::optional<std::string>;
 
+// A turn that is not granted yet can be taken from a command that has shown no life for this long. That is
+// safe at any time, since the grant and the taking both replace the same note.
+constexpr Duration kLease = 15s;
+
+std::string turns_key(uint64_t cluster_id) { return fmt::format("restart/{}/", cluster_id); }
+
 struct Turn {
   std::string address;
-  uint64_t incarnation = 0;
+  uint64_t incarnation = 0;  // Zero once the turn has been taken away.
   bool drains = false;
+  bool granted = false;  // Its command may have said that the server can be stopped.
 
-  std::string encode() const { return fmt::format("{} {} {:d}", address, incarnation, drains); }
+  std::string encode() const { return fmt::format("{} {} {:d} {:d}", address, incarnation, drains, granted); }
   static Turn decode(const std::string& note) {
     Turn turn;
-    std::istringstream(note) >> turn.address >> turn.incarnation >> turn.drains;
+    std::istringstream(note) >> turn.address >> turn.incarnation >> turn.drains >> turn.granted;
     return turn;
   }
 
@@ -34,7 +40,8 @@ struct Turn {
 
 class Restart {
  public:
-  Restart(Operator& admin, std::string address) : admin_(admin), address_(std::move(address)) {}
+  Restart(Operator& admin, NamedServer named)
+      : admin_(admin), address_(std::move(named.address)), host_(named.host) {}
 
   Task<Verdict> repeat(Task<Awaited> (Restart::*step)(), Patience patience) {
     for (const Time began = admin_.env().now();; co_await sleep_for(admin_.env(), 250ms)) {
@@ -50,11 +57,15 @@ class Restart {
     if (co_await greet() == LinkFault::kRefused) co_return std::nullopt;
     if (Awaited awaited = co_await look(); awaited || server_ == nullptr) co_return awaited;
     Turn turn = Turn::decode(note_);
+    if (!co_await admin_.coordinator().announce(key() + server_->address, "waits", kLease))
+      co_return admin_.coordinator().last_error();
     if (note_.empty()) co_return co_await store({server_->address, server_->incarnation});
     if (turn.address != server_->address || (server_->reachable && turn.is_over(status_))) {
-      if (!turn.is_over(status_))
-        co_return "it waits until " + turn.address + " has restarted or been removed";
-      co_return (co_await end(turn)).value_or("it takes its turn");
+      if (turn.is_over(status_)) co_return (co_await end(turn)).value_or("it takes its turn");
+      if (!turn.granted && !is_attended_ && std::exchange(turn.incarnation, 0) != 0)
+        co_return co_await store(turn);
+      co_return "it waits until " + turn.address +
+          " has restarted or been removed, or has had `tessera after-start`";
     }
     const ControlStatus control = co_await inspect_control(admin_.coordinator(), status_);
     if (Awaited objection = find_objection(status_, control, *server_)) co_return objection;
@@ -64,7 +75,11 @@ class Restart {
           !other.unheard)
         co_return other.address + " is joining";
     }
-    if (!needs_drain(status_, *server_)) co_return std::nullopt;
+    if (!needs_drain(status_, *server_)) {
+      turn.granted = true;
+      const bool is_stored = co_await admin_.coordinator().commit(key(), turn.encode(), note_);
+      co_return is_stored ? std::nullopt : Awaited("etcd has yet to grant its turn");
+    }
     if (server_->draining) co_return "draining " + server_->address;
     if (!std::exchange(turn.drains, true)) co_return co_await store(turn);
     const Verdict verdict = co_await drain_servers(admin_, {server_->address}, {.waits = false});
@@ -101,14 +116,22 @@ class Restart {
       const auto stored = co_await etcd.list(kSpecKey);
       co_return stored && stored->empty() ? std::nullopt : Awaited(status_.verdict.message);
     }
+    const auto host_of = [&](const ServerStatus& each) -> uint64_t {
+      if (each.reachable) return each.load.host;
+      const ServerSpec* listed = status_.spec.find(each.address);
+      return listed != nullptr ? listed->host : 0;
+    };
     server_ = status_.find(address_);
-    if (server_ == nullptr && !welcome_) co_return address_ + " does not answer";
+    if (server_ == nullptr && !welcome_) {
+      // Machines with one name can have the same host.
+      if (std::ranges::count(status_.servers, host_, host_of) != 1) co_return address_ + " does not answer";
+      server_ = &*std::ranges::find(status_.servers, host_, host_of);
+    }
     for (const ServerStatus& each : status_.servers) {
       if (server_ == nullptr && each.reachable && each.incarnation == welcome_->incarnation) server_ = &each;
     }
     const auto may_be_it = [&](const ServerStatus& each) {
-      const ServerSpec* listed = status_.spec.find(each.address);
-      return !each.reachable && listed != nullptr && listed->host == welcome_->load.host;
+      return !each.reachable && host_of(each) == welcome_->load.host;
     };
     if (server_ == nullptr)
       co_return std::ranges::any_of(status_.servers, may_be_it) ? Awaited("it is not reached at its address")
@@ -116,12 +139,13 @@ class Restart {
     if (read.status != TESSERA_OK) co_return read.message;
     const auto notes = co_await etcd.list(key());
     if (!notes) co_return etcd.last_error();
-    note_ = value_of(*notes);
+    note_ = value_at(*notes, key());
+    is_attended_ = !value_at(*notes, key() + Turn::decode(note_).address).empty();
     co_return std::nullopt;
   }
 
   std::string key() const {
-    return fmt::format("restart/{}/{}/", status_.geometry.cluster_id, server_->group);
+    return fmt::format("{}{}/", turns_key(status_.geometry.cluster_id), server_->group);
   }
 
   // The next look shows whether it has.
@@ -142,22 +166,40 @@ class Restart {
 
   Operator& admin_;
   const std::string address_;
+  const uint64_t host_;
   std::optional<wire::Welcome> welcome_;
   ClusterStatus status_;
   const ServerStatus* server_ = nullptr;
   std::string note_;
+  bool is_attended_ = false;  // A command still waits for the server whose turn it is.
 };
 
 }  // namespace
 
-Task<Verdict> prepare_to_stop(Operator& admin, std::string address, Patience patience) {
-  Restart restart(admin, std::move(address));
+Task<Verdict> prepare_to_stop(Operator& admin, NamedServer server, Patience patience) {
+  Restart restart(admin, std::move(server));
   co_return co_await restart.repeat(&Restart::before_stop, std::move(patience));
 }
 
-Task<Verdict> finish_restart(Operator& admin, std::string address, Patience patience) {
-  Restart restart(admin, std::move(address));
+Task<Verdict> finish_restart(Operator& admin, NamedServer server, Patience patience) {
+  Restart restart(admin, std::move(server));
   co_return co_await restart.repeat(&Restart::after_start, std::move(patience));
+}
+
+Task<Verdict> take_over_drains(Operator& admin, Addresses addresses) {
+  Spec spec;
+  if (Verdict verdict = co_await admin.read(spec); verdict.status != TESSERA_OK) co_return verdict;
+  Coordinator& etcd = admin.coordinator();
+  const auto notes = co_await etcd.list(turns_key(spec.geometry.cluster_id));
+  if (!notes) co_return Verdict{TESSERA_UNAVAILABLE, etcd.last_error()};
+  for (const Coordinator::Entry& note : *notes) {
+    Turn turn = Turn::decode(note.value);
+    if (!std::exchange(turn.drains, false) || std::ranges::count(addresses, turn.address) == 0) continue;
+    if (!co_await etcd.commit(note.key, turn.encode(), note.value))
+      co_return Verdict{TESSERA_UNAVAILABLE,
+                        "etcd has yet to note the drain of " + turn.address + "; run this again"};
+  }
+  co_return Verdict{};
 }
 
 }  // namespace tessera

@@ -5,16 +5,21 @@
 // yes. The note also remembers a drain that must be undone.
 #pragma once
 
-#include "admin/operator.h"
+#include "admin/servers.h"
 
 namespace tessera {
 
-// `address` is the server's in the cluster, or the one that it listens on if it runs on this machine.
-//
+struct NamedServer {
+  std::string address;  // In the cluster, or the one that it listens on if it runs on this machine.
+  uint64_t host = 0;    // Its wire::Load::host in the second case.
+};
+
 // Waits until that server can be stopped, and drains it if `ok-to-stop` asks for that. No failure ends the
 // wait, because the stop follows whatever the verdict.
-Task<Verdict> prepare_to_stop(Operator& admin, std::string address, Patience patience);
+Task<Verdict> prepare_to_stop(Operator& admin, NamedServer server, Patience patience);
 // Ends that server's turn, and undoes its drain. Otherwise the next to stop does so.
-Task<Verdict> finish_restart(Operator& admin, std::string address, Patience patience);
+Task<Verdict> finish_restart(Operator& admin, NamedServer server, Patience patience);
+// Comes before an operator's own drain of those servers, so that the end of no turn undoes it.
+Task<Verdict> take_over_drains(Operator& admin, Addresses addresses);
 
 }  // namespace tessera

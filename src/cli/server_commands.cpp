@@ -12,6 +12,7 @@
 #include "command/options.h"
 #include "format/vote_only.h"
 #include "keeperd/commands.h"
+#include "net/host_identity.h"
 
 namespace tessera::cli {
 namespace {
@@ -21,7 +22,7 @@ struct Options {
   std::vector<std::string> voters;
   std::vector<std::string> racks;
   std::optional<uint32_t> group;
-  std::string listen = "127.0.0.1:7100";
+  std::string server;
   bool undo = false;
   uint32_t shards = 0;
   Waiting waiting;
@@ -62,6 +63,7 @@ void drain(const Options& options) {
     std::cout << "No longer draining. Data will spread back.\n";
     return;
   }
+  admin.run([&](Operator& as) { return take_over_drains(as, options.addresses); });
   admin.run([&](Operator& as) { return drain_servers(as, options.addresses, options.waiting.patience()); });
   std::cout << (options.waiting.waits()
                     ? "Drained. Next: `tessera remove-server`, or a restart and `tessera drain --undo`.\n"
@@ -86,16 +88,22 @@ void split(const Options& options) {
               : "Splitting. Run this again without --no-wait to spread the new shards over the groups.\n");
 }
 
+NamedServer named_server(const Options& options) {
+  if (options.server.empty()) fail(kBadInput, "name the server");
+  return {options.server, net::identify_host(options.server)};
+}
+
 void before_stop(const Options& options) {
+  const NamedServer server = named_server(options);
   Admin admin(keeper::require_config_with_etcd());
-  admin.run([&](Operator& as) { return prepare_to_stop(as, options.listen, options.waiting.patience()); });
-  std::cout << options.listen << " can be stopped now.\n";
+  admin.run([&](Operator& as) { return prepare_to_stop(as, server, options.waiting.patience()); });
+  std::cout << server.address << " can be stopped now.\n";
 }
 
 void after_start(const Options& options) {
+  const NamedServer server = named_server(options);
   Admin admin(keeper::require_config_with_etcd());
-  admin.run(
-      [&](Operator& as) { return finish_restart(as, options.listen, options.waiting.patience(kBriefWait)); });
+  admin.run([&](Operator& as) { return finish_restart(as, server, options.waiting.patience(kBriefWait)); });
 }
 
 std::string check_address(const std::string& text) {
@@ -117,11 +125,19 @@ CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::
 void add_hook(CLI::App& app, const std::string& name, const std::string& help,
               const std::shared_ptr<Options>& options, void (*run)(const Options&)) {
   CLI::App& command = add_cluster_command(app, "Administration", name, help);
-  command.add_option("--listen", options->listen, "The server's address. Its other flags are ignored")
+  CLI::Option* const server = command.add_option("SERVER", options->server, "Its address")
+                                  ->type_name("HOST:PORT")
+                                  ->check(check_address);
+  command
+      .add_option("--listen", options->server,
+                  "The same, among the server's own flags. The others are ignored")
       ->type_name("HOST:PORT")
-      ->capture_default_str()
+      ->take_last()
+      ->excludes(server)
       ->check(check_address);
-  command.allow_extras();
+  for (const char* ignored : {"--memory", "--secret-file", "--vmclock", "--threads", "--spin-us"})
+    command.add_option(ignored)->expected(1)->group("");
+  for (const char* ignored : {"--no-vmclock", "--prefault"}) command.add_flag(ignored)->group("");
   options->waiting.add_timeout_option(command);
   command.callback([options, run] { run(*options); });
 }
@@ -159,7 +175,7 @@ void add_server_commands(CLI::App& app) {
 
   add_hook(app, "before-stop", "Wait until a server can be stopped, and drain it if need be", options,
            before_stop);
-  add_hook(app, "after-start", "Undo the drain of before-stop", options, after_start);
+  add_hook(app, "after-start", "End the turn of before-stop, and undo its drain", options, after_start);
 
   CLI::App& halve = add_cluster_command(app, "Administration", "split", "Split the shards, while they serve");
   halve

@@ -1,6 +1,7 @@
 // Servers come and go under load.
 #include <csignal>
 #include <mutex>
+#include <regex>
 #include <set>
 
 #include "cli/helpers.h"
@@ -166,6 +167,55 @@ TEST(Membership, AStopWaitsForNothingIfTheServerHasEndedOrIsNoMember) {
   EXPECT_THAT(awaited(cluster, {"before-stop", "--listen", dead}), succeeds());
   EXPECT_THAT(cluster.tessera({"before-stop", "--listen", cluster.address("memd-1"), "--timeout-s", "1"}),
               ends_with(3, "stopped waiting"));
+}
+
+TEST(Membership, AStopIsJudgedForTheServerThatItNames) {
+  const LocalCluster cluster;
+  const std::string address = cluster.address("memd-0");
+  cluster.kill("etcd");
+  EXPECT_THAT(cluster.tessera({"before-stop", address, "--timeout-s", "1"}), ends_with(3, "stopped waiting"));
+  for (const Arguments& wrong : {Arguments{}, Arguments{address, address}, Arguments{"--lissen", address},
+                                 Arguments{address, "--listen", address}})
+    EXPECT_EQ(cluster.tessera(Arguments{"before-stop", "--timeout-s", "1"} + wrong).code, 2);
+}
+
+// The unit stops the server whatever its stop command says, so that must refuse none of them.
+TEST(Membership, AStopTakesEveryFlagOfTheServer) {
+  const std::string help = rig::run({support::program("tessera-memd"), "--help"}).out;
+  const std::regex flag(R"(\n  (--[a-z-]+)( TEXT| UINT)?)");
+  const LocalCluster cluster;
+  const std::string address = cluster.address("memd-0");
+  cluster.kill("memd-0");
+  Arguments words{"before-stop", "--listen", cluster.address("memd-1")};
+  for (std::sregex_iterator each(help.begin(), help.end(), flag), end; each != end; ++each) {
+    if ((*each)[1] != "--version") words.push_back((*each)[1]);
+    if ((*each)[2].matched) words.push_back(address);
+  }
+  ASSERT_THAT(words, ::testing::Contains("--spin-us"));
+  EXPECT_THAT(awaited(cluster, words), prints(address + " can be stopped now.\n"));
+}
+
+TEST(Membership, TheEndOfATurnLeavesAnOperatorsDrain) {
+  const LocalCluster cluster;
+  const std::string address = cluster.address("memd-0");
+  ASSERT_THAT(awaited(cluster, {"before-stop", "--listen", address}), succeeds());
+  ASSERT_THAT(awaited(cluster, {"drain", address}), succeeds());
+  cluster.restart("memd-0");
+  ASSERT_THAT(awaited(cluster, {"after-start", "--listen", address}), succeeds());
+  ASSERT_THAT(awaited(cluster, {"wait"}), succeeds());
+  EXPECT_TRUE(server_in(cluster.status(), address).at("draining"));
+}
+
+TEST(Membership, AStopThatHasGivenUpLosesItsTurn) {
+  const LocalCluster cluster;
+  const std::string first = cluster.address("memd-0");
+  for (const char* keeper : {"keeper-0", "keeper-1"}) cluster.kill(keeper);
+  ASSERT_THAT(cluster.tessera({"before-stop", "--listen", first, "--timeout-s", "2"}),
+              ends_with(3, "stopped waiting"));
+  for (const char* keeper : {"keeper-0", "keeper-1"}) cluster.start(keeper);
+  ASSERT_THAT(cluster.tessera({"before-stop", "--listen", cluster.address("memd-1"), "--timeout-s", "120"}),
+              succeeds());
+  EXPECT_FALSE(server_in(cluster.status(), first).at("draining"));
 }
 
 TEST(Membership, ARollingUpdateThatWaitsForReadinessLosesNothing) {
