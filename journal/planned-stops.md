@@ -11,6 +11,7 @@
 
 A turn ends by what the servers show, and by no timer: another incarnation answers at that address, or the server has been removed. One with no drain also ends when the server is gone, since `ok-to-stop` then holds the next one up. If `after-start` fails, the next `before-stop` undoes the drain.
 A turn is granted by a last change of the note, just before `before-stop` says yes. Until then another may take it, once the command's lease of 15 s has lapsed. That covers a timeout and a kill alike, and no answer depends on it, since the grant and the taking replace the same note. Giving the turn back at a timeout would miss the kill, and a loop of short tries would never finish a drain.
+A server that does not answer takes such a turn at once, since its holder may be waiting for that restart.
 An operator's `drain` first strikes the drain from the note, so that no turn undoes it.
 No failure ends the wait, and the unit gives it no limit. It ends at once for a server that refuses connections, because systemd also runs the stop command after a crash, and for one that no cluster has.
 

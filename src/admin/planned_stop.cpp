@@ -59,10 +59,16 @@ class Restart {
     Turn turn = Turn::decode(note_);
     if (!co_await admin_.coordinator().announce(key() + server_->address, "waits", kLease))
       co_return admin_.coordinator().last_error();
-    if (note_.empty()) co_return co_await store({server_->address, server_->incarnation});
-    if (turn.address != server_->address || (server_->reachable && turn.is_over(status_))) {
+    // The one whose turn it is may be waiting for just this server's restart.
+    const bool goes_first = !server_->reachable && !turn.granted;
+    if (goes_first && !turn.drains) {
+      turn = {server_->address};
+    } else if (note_.empty()) {
+      co_return co_await store({server_->address, server_->incarnation});
+    } else if (turn.address != server_->address || (server_->reachable && turn.is_over(status_))) {
       if (turn.is_over(status_)) co_return (co_await end(turn)).value_or("it takes its turn");
-      if (!turn.granted && !is_attended_ && std::exchange(turn.incarnation, 0) != 0)
+      const bool is_abandoned = !turn.granted && !is_attended_;
+      if ((goes_first || is_abandoned) && std::exchange(turn.incarnation, 0) != 0)
         co_return co_await store(turn);
       co_return "it waits until " + turn.address +
           " has restarted or been removed, or has had `tessera after-start`";

@@ -218,6 +218,22 @@ TEST(Membership, AStopThatHasGivenUpLosesItsTurn) {
   EXPECT_FALSE(server_in(cluster.status(), first).at("draining"));
 }
 
+TEST(Membership, TheStopOfAHungServerGoesBeforeOneThatWaitsForIt) {
+  const LocalCluster cluster({"--memory", "256MiB", "--servers", "5"});
+  const RestingData data(cluster);
+  const std::string hung = cluster.address("memd-0");
+  const std::string other = cluster.address("memd-1");
+  cluster.stop("memd-0");
+  ASSERT_THAT(cluster.tessera({"before-stop", "--listen", other, "--timeout-s", "5"}),
+              ends_with(3, "stopped waiting"));
+  const std::jthread waiting([&] {
+    EXPECT_THAT(cluster.tessera({"before-stop", "--listen", other, "--timeout-s", "180"}), succeeds());
+  });
+  EXPECT_THAT(awaited(cluster, {"before-stop", "--listen", hung}), succeeds());
+  cluster.restart("memd-0");
+  data.verify();
+}
+
 TEST(Membership, ARollingUpdateThatWaitsForReadinessLosesNothing) {
   const LocalCluster cluster;
   const RestingData data(cluster);
