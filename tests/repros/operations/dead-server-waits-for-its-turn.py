@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """The stop of a hung server, which the cluster has already dropped, does not wait for one that waits for it.
 
-The group has k+m servers. A rolling restart reaches one server while another hangs, so its `before-stop` waits
-for the rebuild. That needs the hung one to be restarted. In the control no restart is waiting.
+The group has k+m servers. A rolling restart reaches one server while another hangs, so its `before-stop`
+waits for the rebuild. That needs the hung one to be restarted. In the control no restart is waiting.
 """
 
 import signal
