@@ -43,6 +43,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Where a tick's time goes, and whether deeds stay](account-of-a-tick.md)
 - [Settling writes that a failover leaves in doubt](writes-in-doubt.md)
 - [No attempt outlives its request id](life-of-a-request-id.md)
+- [Telling a first sending, a repeat and another write apart](repeats.md)
 
 ## Transactions
 
@@ -73,6 +74,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Records of our own, and a server near its floor](cheap-encryption.md)
 - [Names, when the name service is down](names.md)
 - [Trusting the system's libraries](system-libraries.md)
+- [What a server holds for slow readers](backed-up-replies.md)
 
 ## The index, logs and shards
 
@@ -164,6 +166,10 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [One restore decides by the files](one-restore.md)
 - [A restore goes by a record of what was loaded](record-of-loads.md)
 - [Undeclared keys wait for a backup](undeclared-keys-wait.md)
+- [A restore writes only lost keys](only-lost-keys.md)
+- [A restore that is run again](open-loads.md)
+- [A restore copies pages as `RENAME` does](restores-copy-pages.md)
+- [A base's share of a stream, and the room for one](a-bases-share.md)
 
 ## The gateway
 
@@ -187,6 +193,10 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [WATCH of an absent key](watch-of-an-absent-key.md)
 - [The gateway under Valkey's own tests](gateway-and-valkeys-tests.md)
 - [Following a Valkey's writes](migration.md)
+- [Three kinds of refusal](kinds-of-refusal.md)
+- [An `MSET` acts at one instant, or is refused](mset-at-one-instant.md)
+- [One rule for the writes of closed connections](closed-connections.md)
+- [Dating a subscription from its arrival](dating-a-subscription.md)
 
 ## Operations
 
@@ -197,6 +207,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [etcd's names, TLS and logins](etcd-names-and-logins.md)
 - [Which failures the alerts can see](alerts.md)
 - [When a server is ready](readiness.md)
+- [Planned stops](planned-stops.md)
 - [Containers, and seeing what is busy](containers-and-top.md)
 - [Changing the secret under load](changing-the-secret.md)
 - [What the shelved features needed](shelved-features.md)

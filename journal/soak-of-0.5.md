@@ -64,6 +64,6 @@ The parts ran one by one, and all but the last quiet scripts beside other work. 
 | `./run demo` from a fresh clone | `7d88883e` | None of 6.2 million operations failed, was wrong or was lost. |
 | 36,000 fresh seeds, of the 100,000 that were wanted | 16,000 on `e36ef23c`, 10,000 on `31ad4b06` and 10,000 on `7d88883e` | None lost data or answered wrongly. Three made no progress, and all three fail on `e36ef23c` too. |
 
-- Seed 7200003561 [is mended](bugs/seeds-that-make-no-progress.md). The other two are [known issues](../docs/known-issues.md), described from their traces, and their causes were not looked for. They hold only until the source changes.
+- Seed 7200003561 [is mended](bugs/seeds-that-make-no-progress.md). The other two are [known issues](../README.md#known-issues), described from their traces, and their causes were not looked for. They hold only until the source changes.
 - `upgrade-of-an-overfull-cluster` took no puts for 30 s after its deletes in 2 of 23 runs, and in 1 of 12 with the keepers of `e36ef23c`. That is untraced. `accept-loss-deletes-repairable-key` could not find its slot once, and passed the next run.
 - `long-replay-never-ends` failed alike with 0.4.0, because its set-up met `unwatched-crash-waits`. With a gateway as the witness it passed in 2 s, which is too soon for a long replay. So it now fills the log while folding is paused, and requires 1 GiB there. It passed its one run, after 20 s.
