@@ -34,7 +34,6 @@ class WorkerThread final : public KeeperHost::Running {
 
  private:
   void run(const std::shared_ptr<etcd::Session>& session, const KeeperHost::Start& start) {
-    loop_.follow_names();
     EtcdCoordinator coordinator(loop_, session);
     const std::unique_ptr<Running> work = start(loop_, coordinator);
     while (!stopping_) loop_.turn();

@@ -96,16 +96,16 @@ class NameCache {
   // each `asker`.
   std::optional<Resolved> ask(const std::string& host, const void* asker, Waiter waiter) {
     const std::scoped_lock lock(mutex_);
-    Name& name = refreshed(host);
+    Name& name = names_[host];
+    refresh(host, name);
     if (!name.known.endpoints.empty() || !name.looking) return name.known;
     name.waiters.try_emplace(asker, std::move(waiter));
     return std::nullopt;
   }
 
-  // Gives what is known now, and waits for nothing.
-  std::vector<Endpoint> refresh(const std::string& host) {
+  void refresh_all() {
     const std::scoped_lock lock(mutex_);
-    return refreshed(host).known.endpoints;
+    for (auto& [host, name] : names_) refresh(host, name);
   }
 
   void try_last(const std::string& host, const Endpoint& endpoint) {
@@ -131,10 +131,8 @@ class NameCache {
     }
   };
 
-  Name& refreshed(const std::string& host) {
-    Name& name = names_[host];
+  void refresh(const std::string& host, Name& name) {
     if (!name.looking && Clock::now() >= name.refresh_at) start_look_up(host, name);
-    return name;
   }
 
   void start_look_up(const std::string& host, Name& name) {
@@ -198,7 +196,7 @@ struct Resolver::Doorway {
 };
 
 Resolver::Resolver(Loop& loop)
-    : doorway_(std::make_shared<Doorway>()), next_check_(loop, [this] { check_ties(); }) {
+    : doorway_(std::make_shared<Doorway>()), next_refresh_(loop, [this] { refresh_all(); }) {
   doorway_->loop = &loop;
 }
 
@@ -220,25 +218,9 @@ void Resolver::ask(Question& question) {
   waiting_[host].push_back(question);
 }
 
-void Resolver::tie(const std::string& host, Tie& tie) {
-  if (!follows_names_ || !look_up(host, AI_NUMERICHOST).endpoints.empty()) return;
-  set_port(tie.endpoint, 0);
-  tie.unlink();
-  ties_[host].push_back(tie);
-  if (!next_check_.armed()) next_check_.after(kRefreshAfter);
-}
-
-void Resolver::check_ties() {
-  next_check_.after(kRefreshAfter);
-  for (auto& [host, ties] : ties_) {
-    const std::vector<Endpoint> endpoints = NameCache::instance().refresh(host);
-    for (auto each = ties.begin(); each != ties.end() && !endpoints.empty();) {
-      Tie& tie = *each++;
-      if (std::ranges::count(endpoints, tie.endpoint) != 0) continue;
-      tie.unlink();
-      tie.cut();
-    }
-  }
+void Resolver::refresh_all() {
+  NameCache::instance().refresh_all();
+  next_refresh_.after(kRefreshAfter);
 }
 
 void Resolver::answer_all(const std::string& host, const Resolved& resolved) {

@@ -49,34 +49,23 @@ class Resolver {
     std::function<void(Resolved)> answer;
   };
 
-  // A connection that is to end once its name no longer leads to its endpoint. Destroying one withdraws it.
-  struct Tie : ListHook {
-    Endpoint endpoint;
-    std::function<void()> cut;  // It must not destroy a tie.
-  };
-
   explicit Resolver(Loop& loop);
   Resolver(const Resolver&) = delete;
   ~Resolver();
 
   // May answer before it returns.
   void ask(Question& question);
-
-  // See Loop::follow_names. Until then, and for a numeric host, a tie has no effect.
-  void follow_names() { follows_names_ = true; }
-  void tie(const std::string& host, Tie& tie);
+  // See Loop::follow_names.
+  void follow_names() { next_refresh_.after(0ns); }
 
  private:
   struct Doorway;
   void answer_all(const std::string& host, const Resolved& resolved);
-  void check_ties();
+  void refresh_all();
 
   std::shared_ptr<Doorway> doorway_;
   std::map<std::string, List<Question>> waiting_;
-  bool follows_names_ = false;
-  // A name stays when its last tie has gone, so that it is fresh if it is dialled again much later.
-  std::map<std::string, List<Tie>> ties_;
-  Timer next_check_;
+  Timer next_refresh_;
 };
 
 }  // namespace tessera::net

@@ -26,7 +26,6 @@ enum class StreamError : uint8_t {
   kBroken,         // Closed, reset or unreachable.
   kUnknownName,    // The host's name has never been resolved.
   kNoDescriptors,  // This process or machine could not open another socket. That says nothing of the peer.
-  kMoved,          // The name that was dialled has left the peer, which may well be alive.
 };
 
 // No bytes and no error means "not now".

@@ -10,8 +10,6 @@ LinkFault fault_of(StreamError error) {
       return LinkFault::kUnknownName;
     case StreamError::kNoDescriptors:
       return LinkFault::kNoDescriptors;
-    case StreamError::kMoved:
-      return LinkFault::kMoved;
     default:
       return LinkFault::kBroken;
   }
@@ -34,8 +32,6 @@ const char* describe(LinkFault fault) {
              "release and restore into a new cluster; see CHANGELOG.md)";
     case LinkFault::kRestarted:
       return "restarted";
-    case LinkFault::kMoved:
-      return "its address now leads to another machine";
     case LinkFault::kUnknownName:
       return "this machine cannot resolve the server's name";
     case LinkFault::kCrowded:

@@ -18,7 +18,6 @@ enum class LinkFault : uint8_t {
   kUnknownName,
   kNoDescriptors,
   kCrowded,
-  kMoved,
 };
 
 LinkFault fault_of(StreamError error);

@@ -131,31 +131,17 @@ TEST_F(Names, ANameThatMovesIsFollowed) {
   }
 }
 
-TEST_F(Names, AFollowedNameTakesItsConnectionsAlong) {
-  struct Caller final : tessera::StreamEvents {
-    void on_writable() override {}
-    void on_readable() override { is_broken = true; }
-    bool is_broken = false;
+TEST_F(Names, AFollowedNameIsLookedUpAlthoughNobodyDialsIt) {
+  service.set("followed.test", {{"127.0.0.1"}});
+  ASSERT_EQ(dial("followed.test"), StreamError::kNone);
+  const auto was_asked = [&] {
+    const std::scoped_lock lock(service.mutex);
+    return service.asked.erase("followed.test") == 1;
   };
+  ASSERT_TRUE(was_asked());
   Loop loop;
   loop.follow_names();
-  std::vector<Descriptor> accepted;
-  const auto listener = loop.listen_for_sockets(
-      "127.0.0.1:0", [&](Descriptor socket) { accepted.push_back(std::move(socket)); });
-  std::map<std::string, Caller> callers;
-  std::vector<std::unique_ptr<Stream>> streams;
-  for (const std::string name : {"stays.test", "grows.test", "is-unknown.test", "leaves.test"}) {
-    service.set(name, {{"127.0.0.1"}});
-    streams.push_back(loop.connect(name + ":" + std::to_string(listener->port()), callers[name]));
-  }
-  while (accepted.size() < streams.size()) loop.turn();
-
-  service.set("grows.test", {{"127.0.0.2", "127.0.0.1"}});
-  service.set("is-unknown.test", std::vector<std::string>());
-  service.set("leaves.test", {{"127.0.0.2"}});
-  for (const Time end = loop.now() + 60s; !callers["leaves.test"].is_broken; loop.turn(10ms))
-    ASSERT_LT(loop.now(), end);
-  for (const auto& [name, caller] : callers) EXPECT_EQ(caller.is_broken, name == "leaves.test") << name;
+  for (const Time end = loop.now() + 60s; !was_asked(); loop.turn(10ms)) ASSERT_LT(loop.now(), end);
 }
 
 TEST_F(Names, ALookUpTakesNoStandardDescriptorThatIsClosed) {
