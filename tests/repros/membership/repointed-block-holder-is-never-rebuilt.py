@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Marks: open
 """A member whose address leads elsewhere counts as down (docs/protocol.md), so its blocks are rebuilt (P152).
 
 The name of a server that holds blocks, but no home or standby, is given to a new machine. The old machine
