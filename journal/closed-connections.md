@@ -24,7 +24,7 @@ The table counts entries, and no time decides the order. One timer is left from 
 | question | choice | what else was considered |
 |---|---|---|
 | How does a busy key still batch? | Rounds. All that waited for the last round go side by side, since each one's look proves that none of the others followed its close. | Sending each write to the thread of the one before it needs an order between threads inside the courier, and scripts cannot travel. |
-| And a client that never closes? | A line's first eight rounds have one write each, so a few sendings keep their order. | With merged rounds from the start, two waiting writes of such a client could swap in any stall. |
+| And a client that never closes? | A line's rounds have one write each until its writes have waited eight rounds in all, so up to four sendings that pile up keep their order. | With merged rounds from the start, two waiting writes of such a client could swap in any stall. Eight lone rounds, however many waited, [failed a burst](bugs/burst-on-one-key-is-refused-over-a-slow-link.md). |
 | A pipeline on a busy key? | Up to 256 writes that had arrived when the first of them entered share its entry. | Each round would have one write of each connection. |
 | Who has written since? | The table keeps the hashes of its latest entries, 262,144 by default. A closed connection copies those of others into an exact set. | An array of last writers by hash fills within a second on a busy gateway, and would refuse every job that ends its sending. |
 | When was it last seen open? | At its last look, at a turn of its loop that brought it no event, or when it was accepted. | With looks alone, the second of two `nc -N` jobs on one key would be refused. |
@@ -51,6 +51,7 @@ Thousands of commands a second from `redis-benchmark`, in three alternating runs
 A few writers of one key lose half their rate, because their rounds are small and each wakes another thread. The script's p99 fell from about 30 ms to 12. Every write takes one lock of the whole gateway twice, which has not been timed with many cores.
 
 A job that ends its sending cannot be told from a client that has left. So it is refused from the first key that others have written since, which may include the 20 ms before its close if it was idle.
+A key that another's write only reads counts too. A `SUNIONSTORE` may be the client's own later write, and would miss an old `SADD` that landed after it.
 It is also refused if others enter more keys than the table keeps while one of its commands waits, or two million different ones in all.
 
 ## What remains

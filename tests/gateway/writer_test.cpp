@@ -184,18 +184,42 @@ class Writers : public testing::Test {
   Player cy{table, 3};
 };
 
+// The numbers of writes in the rounds of a burst on one key.
+std::vector<size_t> rounds_of_burst(size_t writes) {
+  WriteTable table(1000);
+  std::deque<Player> crowd;
+  for (uint64_t id = 0; id < writes; ++id) crowd.emplace_back(table, id).enter({"a"});
+  std::vector<size_t> rounds;
+  while (!crowd.empty() && rounds.size() < writes) {
+    rounds.push_back(std::ranges::count(crowd, kGranted, &Player::admit));
+    for (size_t i = 0; i < rounds.back(); ++i) crowd.pop_front();
+  }
+  return rounds;
+}
+
+TEST(ABurstOnAKey, GoesOneByOneIfItIsSmall) {
+  for (size_t writes = 1; writes <= 4; ++writes)
+    EXPECT_EQ(rounds_of_burst(writes), std::vector<size_t>(writes, 1));
+}
+
+TEST(ABurstOnAKey, TakesFewRoundsWhateverItsSize) {
+  for (size_t writes = 1; writes <= 100; ++writes)
+    EXPECT_LE(rounds_of_burst(writes).size(), writes > WriteTable::kLoneRounds ? 2 : 4) << writes;
+}
+
 TEST_F(Writers, OfAKeyGoOneByOneUntilItIsBusyAndThenTogether) {
   std::deque<Player> crowd;
-  for (uint64_t id = 10; id < 110; ++id)
-    EXPECT_EQ(crowd.emplace_back(table, id).start({"a"}), id == 10 ? kGranted : kAtCall);
-  for (size_t round = 0; round < WriteTable::kLoneRounds; ++round) {
-    ASSERT_EQ(crowd[0].admit(), kGranted);
-    EXPECT_EQ(crowd[1].admit(), kAtCall);
+  ASSERT_EQ(crowd.emplace_back(table, 9).start({"a"}), kGranted);
+  for (size_t round = 1; round < WriteTable::kLoneRounds; ++round) {
+    EXPECT_EQ(crowd.emplace_back(table, 9 + round).start({"a"}), kAtCall);
     EXPECT_EQ(crowd[1].rings, 0);
     crowd.pop_front();
     EXPECT_EQ(crowd[0].rings, 1);
     EXPECT_TRUE(crowd[0].writer.owner().is_called);
+    ASSERT_EQ(crowd[0].admit(), kGranted);
   }
+  for (uint64_t id = 100; id < 102; ++id) EXPECT_EQ(crowd.emplace_back(table, id).start({"a"}), kAtCall);
+  crowd.pop_front();
   EXPECT_EQ(ann.start({"a"}), kAtCall);
   for (; !crowd.empty(); crowd.pop_back()) {
     EXPECT_EQ(crowd.back().admit(), kGranted);

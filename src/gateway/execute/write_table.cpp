@@ -140,7 +140,8 @@ void WriteTable::remove(Entry& entry, Change& change) {
 }
 
 void WriteTable::begin_round(Line& line, Change& change) const {
-  const Place& last = ++line.rounds < lone_rounds_ ? line.places.front() : line.places.back();
+  line.rounds += std::ranges::distance(line.places);
+  const Place& last = line.rounds < lone_rounds_ ? line.places.front() : line.places.back();
   line.only_owner = &line.places.back().entry->owner_;
   if (&last != &line.places.back()) line.only_owner = nullptr;
   for (Place& place : line.places) {

@@ -30,8 +30,8 @@ class WriteTable {
   using Hash = uint64_t;  // Of a key, with the gateway's secret.
   class Entry;
 
-  // A key counts as busy once its line has lasted for so many rounds. Those have one write each, so the few
-  // sendings of a client that times out keep their order even if it closes no connection.
+  // A key counts as busy once the writes of its line have waited so many rounds in all. Until then each round
+  // has one, so the few sendings of a client that times out keep their order even if it closes nothing.
   static constexpr size_t kLoneRounds = 8;
 
   // Wakes a thread. It must outlast the work of all threads.
@@ -165,8 +165,8 @@ class WriteTable {
   class Change;
 
   struct Line {
-    List<Place> places;  // Those of the present round come first.
-    size_t rounds = 0;
+    List<Place> places;                 // Those of the present round come first.
+    size_t rounds = 0;                  // The sum of those that its writes have waited.
     const Owner* only_owner = nullptr;  // Of all its places, if that is known.
     size_t holds = 0;
     size_t barring_places = 0;
