@@ -1,6 +1,9 @@
 #include "admin/cold_start.h"
 
+#include <set>
+
 #include "base/check.h"
+#include "format/offspring.h"
 
 namespace tessera {
 
@@ -40,8 +43,15 @@ std::optional<std::string> find_hope(const ClusterStatus& status) {
 std::optional<std::string> find_survivor(const ClusterStatus& status, std::span<const archiver::Line> lines) {
   constexpr int64_t kClocksDifferByMs = kClockTolerance / 1ms;
   const std::string verdict = ", so only `tessera accept-loss` may give up the latest writes";
-  if (const auto view = std::ranges::find(status.views, false, &View::unproven); view != status.views.end())
-    return "most servers of shard " + std::to_string(view->shard) + " have not restarted" + verdict;
+  // A child that has yet to serve has no keeper to mark it, and its parent speaks for it.
+  std::set<ShardId> unborn;
+  for (const View& parent : status.views) {
+    if (const auto child = offspring_of(parent)) unborn.insert(child->shard);
+  }
+  for (const View& view : status.views) {
+    if (!view.unproven && !unborn.contains(view.shard))
+      return "most servers of shard " + std::to_string(view.shard) + " have not restarted" + verdict;
+  }
   // A view speaks only of the majority. Clocks that have gone back say nothing of the others.
   const int64_t since_ms =
       status.now_ms - static_cast<int64_t>(std::ranges::max(lines, {}, &archiver::Line::time).time());

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/accept_loss.h"
+#include "format/archive.h"
 
 namespace tessera {
 namespace {
@@ -32,6 +33,18 @@ TEST(ColdStart, NeedsEveryServerToHaveRestarted) {
   status.servers[1].voter = false;
   EXPECT_THAT(find_survivor(status, lines), testing::Optional(testing::HasSubstr("voter:1 has not")));
   status.now_ms = 1000;
+  EXPECT_EQ(find_survivor(status, lines), std::nullopt);
+}
+
+TEST(ColdStart, DoesNotWaitForAChildThatHasYetToServe) {
+  ClusterStatus status;
+  status.views.resize(2);
+  status.views[0].unproven = true;
+  status.views[1].shard = ShardId{1};
+  status.views[1].copies.emplace_back();
+  const std::array lines{archiver::Line{.shards = {{.ceiling = 80'000, .top = 80'000}}}};
+  EXPECT_NE(find_survivor(status, lines), std::nullopt);
+  status.views[0].offspring = archive::encode(status.views[1]);
   EXPECT_EQ(find_survivor(status, lines), std::nullopt);
 }
 
