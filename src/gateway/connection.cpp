@@ -466,8 +466,10 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.
   const Args args = words.from(1);
-  const bool is_copied = is_queued(command) || command.join == Join::kNone || window_.is_whole(command, args);
-  const size_t bytes = is_copied ? words.total_bytes() : 0;
+  const bool is_whole = window_.is_whole(command, args);
+  const bool is_copied = is_queued(command) || command.join == Join::kNone || is_whole;
+  const size_t written_keys = is_whole && command.has(Command::kWrites) ? command.keys_in(args).size() : 0;
+  const size_t bytes = (is_copied ? words.total_bytes() : 0) + (written_keys * Window::kBytesOfAWrittenKey);
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
   if (!ledger_.is_in_turn() && !is_queued(command))
     ledger_.begin_turn(session_.multi.footprint_of({&command, args}));

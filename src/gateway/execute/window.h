@@ -108,7 +108,13 @@ class Window {
     return writes_ + (whole_ && next_arg_ == 0 && whole_->batch.is_guarded() ? 1 : 0);
   }
   // Of the commands. Each batch has a charge for its replies.
-  size_t held_bytes() const { return command_bytes_ + (whole_ ? whole_->args.bytes() : 0); }
+  size_t held_bytes() const {
+    if (!whole_) return command_bytes_;
+    const size_t written_keys = whole_->batch.writes() ? whole_->batch.key_count() : 0;
+    return command_bytes_ + whole_->args.bytes() + (written_keys * kBytesOfAWrittenKey);
+  }
+  // What a write that runs whole takes for each key, here and in the library, as measured with 128 keys.
+  static constexpr size_t kBytesOfAWrittenKey = 5 * kKiB;
 
  private:
   friend struct Operation;

@@ -22,7 +22,10 @@ def status(call):
 
 def fill():
     for n in itertools.count():
-        client.multi_put({f"replay:{n}:{i}": os.urandom(100_000) for i in range(50)})
+        try:
+            client.multi_put({f"replay:{n}:{i}": os.urandom(100_000) for i in range(50)})
+        except tessera.OutcomeUnknown as partly:
+            assert "failed as full" in str(partly)
 
 def shorten(item):
     return tessera.Expiring(item.value, time.time() + 600)
